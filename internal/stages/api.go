@@ -92,6 +92,9 @@ func (s *Stages) MissingState() (minHeight uint64, prefixes []proof.Prefix) {
 	return s.snapshot.Missing()
 }
 
+// DamagedState lists the parts of the state to ask for while the node goes on using the rest. The slice must not be changed.
+func (s *Stages) DamagedState() []Want { return s.patcher.Wants() }
+
 // MissingOfSeed is MissingState for Config.Seed, whose block has a header. It lists nothing until that block is
 // known to be final. Once it fails with ErrSeedUnwanted, call EndSeed: until then no peer is asked for the state.
 func (s *Stages) MissingOfSeed(h *chain.Header) ([]proof.Prefix, error) {
@@ -170,6 +173,9 @@ func (s *Stages) OfferBlock(b *chain.Block) (int, error) {
 func (s *Stages) OfferChunk(at chain.Ref, chunk *proof.Chunk, done func(error)) {
 	s.snapshot.Offer(at, chunk, done)
 }
+
+// OfferPatch takes what a peer has sent for one of DamagedState. If that is wrong, the part stays listed.
+func (s *Stages) OfferPatch(part Part) { s.patcher.Offer(part) }
 
 // Speculate takes the writes, encoded as in a diff, of one segment of an attempt to
 // build a child of parent. They must not change afterwards. Segments of an attempt

@@ -8,7 +8,7 @@
 //	diffs    payloads  its body and header   the same                 moving its cursor
 //	state    applier   the state root        recovery, or a snapshot  undoing diffs
 //
-// Five more look after finality, snapshots, recovery, history and liveness. Each stage owns its
+// Six more look after finality, snapshots, patches, recovery, history and liveness. Each stage owns its
 // state, and is driven through one interface, stage.Stage. This package holds no state and no rule
 // of theirs: New joins them, work drives them, and api.go passes on what the rest of the node asks.
 //
@@ -33,6 +33,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/patch"
 	"github.com/tessel-network/tessel/internal/stages/payloads"
 	"github.com/tessel-network/tessel/internal/stages/reader"
 	"github.com/tessel-network/tessel/internal/stages/recovery"
@@ -68,6 +69,7 @@ type Stages struct {
 	payloads *payloads.Stage
 	liveness *liveness.Monitor
 	applier  *applier.Applier
+	patcher  *patch.Patcher
 	snapshot *snapshot.Syncer
 	recovery *recovery.Recovery
 }
@@ -101,13 +103,14 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.payloads = payloads.New(shared, s.finality, s.repairer, s.headers)
 	s.liveness = liveness.New(shared, s.finality, s.headers, live)
 	s.applier = applier.New(shared, saved, s.payloads, s.liveness, applier.Config{Readers: config.Readers, ForkTime: config.ForkTime, StateHistory: config.StateHistory})
+	s.patcher = patch.New(shared, saved, s.applier, config.Patches)
 	s.snapshot = snapshot.New(shared, s.finality, saved, s.applier, snapshot.Config{Genesis: s.genesis, Seed: config.Seed})
 	s.recovery = recovery.New(shared, s.finality, saved, s.headers, s.applier, s.snapshot, s.liveness, config.Offline)
 	s.Reader = reader.New(env, shared, saved, s.payloads)
 
-	// The state has one job at a time, and recovery must see whether the applier has one for it. Liveness
+	// The state has one job at a time. A patch goes first, and recovery must see whether the applier has one for it. Liveness
 	// judges what those before it report. Headers reads the pages that those before it have asked for.
-	s.pipeline = []stage.Stage{s.applier, s.recovery, s.snapshot, s.finality, saved, s.liveness, s.headers, s.payloads}
+	s.pipeline = []stage.Stage{s.patcher, s.applier, s.recovery, s.snapshot, s.finality, saved, s.liveness, s.headers, s.payloads}
 
 	if err := s.resume(); err != nil {
 		s.loop.Stop()
@@ -150,13 +153,16 @@ func (s *Stages) work() {
 	}
 }
 
-// takeDamage is what readers have found in the blocks, or else any damage to the state. Only the state
+// takeDamage is what readers have found in the blocks, or else any damage to the state that no patch will end. Only the state
 // itself is asked about that, as a reader may have been reading one that has been repaired since.
 func (s *Stages) takeDamage() error {
 	if err := s.view.TakeDamage(); err != nil && !errors.Is(err, statedb.ErrCorrupt) {
 		return err
 	}
-	return s.state.Damage()
+	if damage := s.state.Damage(); damage != nil && !s.patcher.Covers() {
+		return damage
+	}
+	return nil
 }
 
 // progress gathers what is saved besides the blocks.
@@ -196,7 +202,9 @@ func (s *Stages) handleError(err error) {
 	case errors.Is(err, storage.ErrUnfit):
 		s.recovery.StateUnfit(err)
 	case errors.Is(err, statedb.ErrCorrupt):
-		s.recovery.StateDamaged(err)
+		if !s.patcher.Await() {
+			s.recovery.StateDamaged(err)
+		}
 	default:
 		s.loop.Fail(s.recovery.Explain(err))
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -32,6 +33,8 @@ type Config struct {
 	Seed uint64
 	// Offline says that no peer or certificate will ever come, so that a damaged state does not wait on for them.
 	Offline bool
+	// Patches says that the caller asks peers for DamagedState. Otherwise all damage is left to a salvage.
+	Patches bool
 	// History is how many recent blocks are kept whole. Zero keeps all.
 	History uint64
 	// GivenHistory is only recorded, as blockstore.Progress.History.
@@ -102,6 +105,8 @@ type (
 	Answer     = view.Answer
 	Status     = view.Status
 	Window     = view.Window
+	Want       = statedb.Want
+	Part       = statedb.Part
 )
 
 const (

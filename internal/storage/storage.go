@@ -94,6 +94,9 @@ type State interface {
 	// Damage returns, without waiting, the first statedb.ErrCorrupt since the state was opened or repaired.
 	// No call need have failed with it: the sound parts still answer, and the scrub runs by itself.
 	Damage() error
+	// Patchable may be called by any goroutine.
+	Patchable() (patchable, news bool)
+	Patch(parts []statedb.Part, again bool) (statedb.Patched, error)
 	CheckHistory(height uint64) error
 	// Salvage is statedb's, and says how far the import would have come. The next Import, Refill,
 	// FinishImport or SetAside commits it. Until then the state is as it was.

@@ -60,6 +60,12 @@ func (s *State) FoundDamage() bool { return false }
 // Damage is nil, likewise.
 func (s *State) Damage() error { return nil }
 
+// Patchable is false, likewise.
+func (s *State) Patchable() (patchable, news bool) { return false, false }
+
+// Patch has nothing to replace.
+func (s *State) Patch([]statedb.Part, bool) (statedb.Patched, error) { return statedb.Patched{}, nil }
+
 // WindowBytes is how many bytes of final diffs one Apply should be given.
 func (s *State) WindowBytes() int { return windowBytes }
 

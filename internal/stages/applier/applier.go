@@ -85,7 +85,8 @@ type Applier struct {
 	forkHeight, forkUntil uint64
 	forks                 forks
 	counters              Counters
-	refusedFork           chain.Ref     // the last that canUndoTo has warned of
+	refusedFork           chain.Ref // the last that canUndoTo has warned of
+	paused                bool
 	stalled               bool          // finality is far below the head
 	formerTip             *chain.Header // the best of the high-water mark at the start; may be nil
 }
@@ -135,7 +136,9 @@ func (a *Applier) Step() {
 		a.DropBranch()
 	}
 	if at.Dead() {
-		a.unwind()
+		if !a.paused {
+			a.unwind()
+		}
 		return
 	}
 	if !a.ceilingAllows(at) {
@@ -157,6 +160,9 @@ func (a *Applier) Step() {
 	a.warnOfStall()
 	a.history.NoteHead()
 	a.history.Prune()
+	if a.paused {
+		return
+	}
 
 	target := a.target()
 	fork := a.tree.Fork(at, target)
@@ -173,6 +179,9 @@ func (a *Applier) Step() {
 		a.extend(target)
 	}
 }
+
+// Pause keeps the state where it is, while damage that the last job has met is being replaced. The head still follows.
+func (a *Applier) Pause(paused bool) { a.paused = paused }
 
 // noteLeft tells readers of the blocks that a reorg from a former head has removed, if they cannot tell from Head.Recent, before and after.
 func (a *Applier) noteLeft(former *node, listedFrom uint64) {

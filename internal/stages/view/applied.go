@@ -114,7 +114,7 @@ func (a Applied) Diff(h *chain.Header) (*chain.Diff, error) {
 // Values reads keys at a block, which works for a short while after finality has passed it, and
 // at the fork of a reorg for longer. It fails with ErrPruned, also if the state has left the block's branch.
 func (a Applied) Values(at chain.Ref, keys [][]byte) ([][]byte, error) {
-	values, _, err := a.state.Read(at, keys, false)
+	values, _, err := a.read(at, keys, false, nil)
 	if errors.Is(err, statedb.ErrNotRetained) {
 		return nil, ErrPruned
 	}

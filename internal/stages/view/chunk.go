@@ -19,7 +19,11 @@ func (v *View) Chunk(prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
 		if p.Mode == Halted || !p.HasState {
 			return nil, nil, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}
-		chunk, err := v.state.Export(p.Finalized.Ref(), prefix, proof.MaxChunkBytes)
+		var chunk *proof.Chunk
+		err := v.patched(func() (err error) {
+			chunk, err = v.state.Export(p.Finalized.Ref(), prefix, proof.MaxChunkBytes)
+			return err
+		})
 		switch {
 		case errors.Is(err, statedb.ErrCorrupt):
 			return nil, nil, v.damaged(ErrNotLive, err)

@@ -140,7 +140,7 @@ func (v *View) Held(at Selector, prefix proof.Prefix, maxBytes int) (*chain.Head
 		export = v.state.ExportInSteps
 	}
 	var chunk *proof.Chunk
-	err = inSteps(at.Yield, func() (err error) {
+	err = v.inSteps(at.Yield, func() (err error) {
 		chunk, err = export(h.Ref(), prefix, maxBytes)
 		return err
 	})
@@ -158,7 +158,7 @@ func (v *View) Keep(h *chain.Header, yield func() error) (read func(keys [][]byt
 		if p := v.decided(); p.Mode != Live {
 			return Answer{}, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}
-		values, proofs, err := v.read(h, keys, prove, yield)
+		values, proofs, err := v.read(h.Ref(), keys, prove, yield)
 		return Answer{Header: h, Values: values, Proofs: proofs}, v.refusalOf(h, err)
 	}, release
 }

@@ -56,6 +56,8 @@ type View struct {
 	frozen atomic.Bool
 	latest atomic.Pointer[Picture]
 	damage atomic.Pointer[error] // found by a reader, for the stages to repair
+
+	awaitingPatch atomic.Int32 // readers
 }
 
 // Status describes the stages.
@@ -346,7 +348,7 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 		if err != nil {
 			return Answer{}, err
 		}
-		values, proofs, err := v.read(h, keys, prove, at.Yield)
+		values, proofs, err := v.read(h.Ref(), keys, prove, at.Yield)
 		switch {
 		case err == nil:
 			return Answer{h, v.age(p, h), v.aged(p).Stale, values, proofs}, nil
@@ -365,18 +367,18 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 }
 
 // read is storage.State.Read, in as many steps as it takes.
-func (v *View) read(h *chain.Header, keys [][]byte, prove bool, yield func() error) (values, proofs [][]byte, _ error) {
-	err := inSteps(yield, func() (err error) {
-		values, proofs, err = v.state.Read(h.Ref(), keys, prove)
+func (v *View) read(at chain.Ref, keys [][]byte, prove bool, yield func() error) (values, proofs [][]byte, _ error) {
+	err := v.inSteps(yield, func() (err error) {
+		values, proofs, err = v.state.Read(at, keys, prove)
 		return err
 	})
 	return values, proofs, err
 }
 
 // inSteps repeats a read until it is finished, or a yield fails. That may be nil.
-func inSteps(yield, read func() error) error {
+func (v *View) inSteps(yield, read func() error) error {
 	for {
-		if err := read(); !errors.Is(err, statedb.ErrUnfinished) {
+		if err := v.patched(read); !errors.Is(err, statedb.ErrUnfinished) {
 			return err
 		}
 		if yield == nil {

@@ -23,6 +23,9 @@ type Picture struct {
 	Doing    Doing
 	// Deciding says that the node refuses only until one read, which is due, shows whether it may answer.
 	Deciding bool
+	// Patching says that damage to the state would be replaced at the head. Patches rises whenever some has been.
+	Patching bool
+	Patches  uint64
 
 	Unconfirmed blockstore.Spans // heights in Final that are not served; see storage.Unconfirmed
 

@@ -74,7 +74,7 @@ func (b *Branch) advance(next change) error {
 			b.last, b.head = v, v.Block
 			b.writer.versions.movePin(b.pin, v.root)
 		}
-		return err
+		return b.writer.versions.noteAt(err, b.ancestor)
 	})
 	if err != nil {
 		return err

@@ -93,11 +93,12 @@ func (c *checkpointer) flush() error {
 	if err != nil {
 		return err
 	}
+	replaced := c.replaced.Swap(false) // first, so that the head has all that it stands for
 	v, pin := c.versions.retainHead()
 	defer c.versions.release(pin)
 	v, err = c.forget(v, final)
 	_ = c.versions.note(err) // the head is sound without its history
-	if last, oneCopy := c.last.Load(), c.oneCopy.Swap(false); oneCopy || v.position != last.position || v.ends != last.made || v.redo.bytes() != last.redoBytes {
+	if last, oneCopy := c.last.Load(), c.oneCopy.Swap(false); oneCopy || replaced || v.position != last.position || v.ends != last.made || v.redo.bytes() != last.redoBytes {
 		err = c.save(v, pin, blocks, oneCopy)
 	} else {
 		err = c.restoreNames()
@@ -124,6 +125,7 @@ func (c *checkpointer) save(v *version, pin *pin, blocks int64, afresh bool) (er
 	}
 	floor := min(next.needs[pageLog], saver.saved.floor())
 	next.needs[pageLog], next.needs[mirrorLog] = floor, floor
+	m.Copies = c.copies.above(next.needs[valueLog])
 	m.Ends = c.ends()
 	if err := c.disk.flush(); err != nil {
 		return err
@@ -241,6 +243,7 @@ func (c *checkpointer) recover(t trees) (*version, error) {
 	if err := c.removeUnlisted(names, m); err != nil {
 		return nil, err
 	}
+	c.copies.add(m.Copies, 0)
 	for _, s := range m.Summaries {
 		c.summaries.known[s.spanID] = s.undo
 	}

@@ -44,6 +44,9 @@ type disk struct {
 	// exposedBelow is an address of the page log, below which a record may have only one sound copy.
 	exposedBelow atomic.Uint64
 	mended       atomic.Pointer[error] // see Store.Mended
+	copies       valueCopies
+	// replaced says that damage has been replaced since the last checkpoint.
+	replaced atomic.Bool
 
 	closing sync.RWMutex
 	closed  bool

@@ -44,6 +44,7 @@
 // Every pointer holds the checksum or the hash of what it points to, from the manifest down. So a file that is
 // damaged, stale or another node's gives ErrCorrupt, and never an answer. A proof is hashed up to the root before it is
 // returned, and so is all that a block has touched before that is blamed. The manifest and the pages are kept twice.
+// A bucket or a value that cannot be read is replaced where it is, by entries that have its hash (replace.go).
 // For any other damage there is one repair: keep what verifies as an unfinished import, and finish that (salvage.go).
 //
 // # Who owns what

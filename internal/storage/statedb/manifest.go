@@ -38,6 +38,7 @@ type manifest struct {
 	Files     [logCount][]span
 	Ends      floors
 	Summaries []summary
+	Copies    []valueCopy `json:",omitempty"` // a release that knows none finds the values damaged
 
 	tree []byte // empty in a new state
 	file []byte

@@ -27,6 +27,7 @@ type pass struct {
 	patches                        bool        // changed pages are not copied
 	bucketBytes                    int         // of the pages that are rewritten; zero is the least
 	hints                          hints
+	replacement                    *replacement // of a page's buckets; nil on a sound disk
 	keepUndo, keepRedo, keepSplits bool
 
 	// What it has done.
@@ -72,7 +73,7 @@ func (p *pass) sortedUndo() reverseDiff {
 func (p *pass) fail(err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.err = cmp.Or(p.err, err)
+	p.err = firstOf(p.err, err)
 }
 
 func (p *pass) addMarks(marks ...leaf) {

@@ -268,7 +268,7 @@ func (r *reader) openPage(n *node, at proof.Prefix, replaced []leaf) cell {
 		}
 		wants = append(wants, w)
 	}
-	if len(wants) > 0 && r.failed(r.readAll(extentLog, wants, &r.space)) {
+	if len(wants) > 0 && r.failed(lostAt(r.readAll(extentLog, wants, &r.space), at.Bits)) {
 		return cell{}
 	}
 	for i := range wants {
@@ -299,11 +299,11 @@ func (r *reader) readBucket(pg page, index int, data []byte) (bucket, error) {
 
 func (r *reader) openBucketPart(p part) cell {
 	b, err := r.readBucket(p.node.data, int(p.index), p.bytes)
-	if r.failed(err) {
+	if r.failed(lostAt(err, p.at.Bits)) {
 		return cell{}
 	}
 	touched := b.touchedGroups(make([]touchedGroup, 0, 8), p.at.Bits, p.leaves, nil)
-	if r.entries, err = r.appendTouched(r.entries[:0], &b, touched); r.failed(err) {
+	if r.entries, err = r.appendTouched(r.entries[:0], &b, touched); r.failed(lostAt(err, p.at.Bits)) {
 		return cell{}
 	}
 	r.hashEntries(r.entries)
@@ -315,7 +315,7 @@ func (r *reader) openBucketPart(p part) cell {
 			touched = touched[1:]
 		} else {
 			bytes, err := r.group(&b, i)
-			r.failed(err)
+			r.failed(lostAt(err, p.at.Bits))
 			c = r.add(&t.hash, t.keys, part{kind: groupPart, bytes: bytes, at: proof.Prefix{Bits: first, Len: t.depth}})
 		}
 		f.add(timeline{first: c}, t.depth)

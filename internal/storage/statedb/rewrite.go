@@ -70,14 +70,19 @@ func (r *rewriter) rewrite(p *pass, s *step, extent []byte) (*node, error) {
 	if err := r.gatherLeaves(page(n.data).waiting(), edits); err != nil {
 		return nil, err
 	}
-	if err := r.readGroups(n.data, at, extent); err != nil {
-		return nil, err
+	replaced := p.replaces(at)
+	if replaced {
+		r.entries = appendEntries(r.entries[:0], p.replacement.entries)
+		r.hashEntries(r.entries)
+		r.old = append(r.old[:0], oldGroup{tile: &tile{depth: at.Len}, first: at.Bits, to: len(r.entries), leaves: len(r.leaves)})
+	} else if err := r.readGroups(n.data, at, extent); err != nil {
+		return nil, lostAt(err, at.Bits)
 	}
 	r.groups = r.groups[:0]
 	leaves, raws := r.leaves, r.raws
 	for i := range r.old {
 		g := &r.old[i]
-		if g.leaves == 0 {
+		if g.leaves == 0 && !replaced {
 			r.pieces = append(r.pieces, g.bytes)
 			r.addGroup(proof.Prefix{Bits: g.first, Len: g.depth}, r.given(&g.hash, g.keys), 1, len(g.bytes), g.sum, at.Len)
 			continue

@@ -82,7 +82,7 @@ func (s *Store) scrubHistory(ctx context.Context) error {
 			err = s.disk.checkUndo(u, false)
 		}
 		if err != nil {
-			return err
+			return s.versions.noteAt(err, height-1)
 		}
 		p = blockRecord(data).links()[0]
 	}

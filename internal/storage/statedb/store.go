@@ -108,10 +108,10 @@ func (s *Store) Finalize(height uint64) { s.versions.finalize(height) }
 // It returns ErrNotRetained if finality has passed the height. An import or a salvage still replaces the state.
 func (s *Store) Hold(height uint64) (release func(), err error) { return s.versions.hold(height) }
 
-// Damage returns, without waiting for the disk, the first ErrCorrupt since the store was opened or repaired.
+// Damage returns, without waiting for the disk, the first ErrCorrupt since the store was opened, repaired or patched.
 func (s *Store) Damage() error { return s.versions.firstDamage() }
 
-// Mended returns, without waiting, the first damage since the store was opened that a second copy has made up for.
+// Mended returns, without waiting, the first damage since the store was opened that a second copy, or Patch, has made up for.
 func (s *Store) Mended() error {
 	if damage := s.disk.mended.Load(); damage != nil {
 		return *damage

@@ -99,7 +99,7 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	}
 	w.logValues()
 	if err := w.readBuckets(); err != nil {
-		return outcome{}, err
+		return outcome{}, w.locate(err)
 	}
 	if err := w.build(); err != nil {
 		return outcome{}, err
@@ -193,7 +193,7 @@ var nowhere node
 // plan lists the steps for a subtree, and the buckets that they need.
 func (w *worker) plan(n *node, at proof.Prefix, edits []edit, in *trees) (err error) {
 	p := w.pass
-	if len(edits) == 0 && !p.isDue(n) {
+	if len(edits) == 0 && !p.isDue(n) && !p.replaces(at) {
 		w.steps = append(w.steps, step{action: keepNode, node: n})
 		return nil
 	}
@@ -222,6 +222,10 @@ func (w *worker) plan(n *node, at proof.Prefix, edits []edit, in *trees) (err er
 
 func (w *worker) planPage(s *step) {
 	p, pg := w.pass, page(s.node.data)
+	if p.replaces(s.at) {
+		s.action = rewritePage
+		return
+	}
 	s.action = addLeaves
 	if s.node.oldest[extentLog] < p.extentFloor {
 		s.action = rewritePage

@@ -179,7 +179,7 @@ func (u *upkeep) summarize(ctx context.Context) error {
 }
 
 func (u *upkeep) checkpoint(context.Context) error {
-	if u.store.checkpointer.overdue() == 0 && !u.store.disk.oneCopy.Load() {
+	if u.store.checkpointer.overdue() == 0 && !u.store.disk.oneCopy.Load() && !u.store.disk.replaced.Load() {
 		return nil
 	}
 	return u.store.Flush()

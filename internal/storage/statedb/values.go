@@ -17,6 +17,25 @@ type valueReader struct {
 
 // read fills in each of raws that is nil, unless its leaf says that the key is absent.
 func (r *valueReader) read(d *disk, c *circuit, space *arena, ahead *prefetched, leaves []leaf, raws [][]byte) error {
+	placed := d.copies.follow(leaves, d.logs[valueLog].end.Load())
+	err := r.readInPlace(d, c, space, ahead, placed, raws)
+	if !isUnreadable(err) {
+		return err
+	}
+	lost := &lostError{error: err}
+	for _, i := range slices.Clone(r.order) {
+		switch err := r.readInPlace(d, c, space, nil, placed[i:i+1], make([][]byte, 1)); {
+		case isUnreadable(err):
+			lost.paths, lost.values = append(lost.paths, leaves[i].path), append(lost.values, leaves[i])
+		case err != nil:
+			return err
+		}
+	}
+	return lost
+}
+
+// readInPlace does not say which are lost. It leaves in order those that it was to read.
+func (r *valueReader) readInPlace(d *disk, c *circuit, space *arena, ahead *prefetched, leaves []leaf, raws [][]byte) error {
 	log, unread := d.logs[valueLog], 0
 	end := log.end.Load()
 	r.order, r.wants = r.order[:0], r.wants[:0]

@@ -91,8 +91,11 @@ type versions struct {
 	holds  []uint64
 	blocks int64 // that the head has moved by, since the store was opened
 	pins   map[*pin]struct{}
-	failed error // after which nothing changes
-	damage error // the first that was found
+	failed error  // after which nothing changes
+	damage error  // the first that was found
+	losses []loss // that have been met, and have yet to be looked into
+	// needsSalvage says that some of the damage has no known place, or that there is too much of it.
+	needsSalvage bool
 }
 
 func (vs *versions) current() (head *version, final uint64, err error) {
@@ -240,13 +243,44 @@ func (vs *versions) fail(err error) {
 }
 
 // note remembers an error if it is damage, and returns it.
-func (vs *versions) note(err error) error {
-	if errors.Is(err, ErrCorrupt) {
-		vs.mu.Lock()
-		defer vs.mu.Unlock()
-		vs.damage = cmp.Or(vs.damage, err)
+func (vs *versions) note(err error) error { return vs.noteAt(err, Latest) }
+
+// noteAt is note for a read at a height.
+func (vs *versions) noteAt(err error, height uint64) error {
+	if !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	vs.damage = cmp.Or(vs.damage, err)
+	lost, placed := errors.AsType[*lostError](err)
+	if vs.needsSalvage = vs.needsSalvage || !placed || len(lost.paths) > maxLosses; vs.needsSalvage {
+		return err
+	}
+	for _, p := range lost.paths {
+		if l := (loss{p, min(height, vs.head.Block.Height)}); len(vs.losses) < maxLosses && !slices.Contains(vs.losses, l) {
+			vs.losses = append(vs.losses, l)
+		}
 	}
 	return err
+}
+
+// takeLosses also gives up the head's ancestors in memory, which may have buckets that the head has since rewritten.
+func (vs *versions) takeLosses() (losses []loss) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	losses, vs.losses, vs.recent = vs.losses, nil, emptied(vs.recent)
+	return losses
+}
+
+// replacedAll forgets the damage and returns it, unless more has been met.
+func (vs *versions) replacedAll() (damage error) {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	if len(vs.losses) == 0 && !vs.needsSalvage {
+		damage, vs.damage = vs.damage, nil
+	}
+	return damage
 }
 
 func (vs *versions) firstDamage() error {
@@ -258,7 +292,7 @@ func (vs *versions) firstDamage() error {
 func (vs *versions) repaired() {
 	vs.mu.Lock()
 	defer vs.mu.Unlock()
-	vs.damage = nil
+	vs.damage, vs.losses, vs.needsSalvage = nil, nil, false
 }
 
 func (vs *versions) progress() (head *version, blocks int64) {

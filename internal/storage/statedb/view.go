@@ -71,7 +71,7 @@ func (v *View) Get(key []byte) ([]byte, error) {
 	defer r.release()
 	entries, err := r.candidates(v.tree, 0, pathOf(key))
 	if err != nil {
-		return nil, v.store.versions.note(err)
+		return nil, v.store.versions.noteAt(err, v.Block.Height)
 	}
 	for w := range chain.WritesOf(entries) {
 		if bytes.Equal(w.Key, key) {
@@ -109,10 +109,11 @@ func (r *reader) candidates(n *node, depth uint8, p *path) (_ []byte, err error)
 	i, first := tileAlong(pg.buckets(), p.bits()&^lastOf(0, depth), p.bits())
 	b, err := r.readBucket(pg, i, nil)
 	if err != nil {
-		return nil, err
+		return nil, lostAt(err, first)
 	}
 	i, _ = tileAlong(b.groups, first, p.bits())
-	return r.group(&b, i)
+	entries, err := r.group(&b, i)
+	return entries, lostAt(err, first)
 }
 
 // Prove is Get with an encoded ICS-23 proof, for proof.Verify.
@@ -129,7 +130,7 @@ func (v *View) Prove(key []byte) (value, encoded []byte, err error) {
 		found[1] = r.nearest(root, p, 1, true, make([]cell, 0, 48))
 	}
 	if err := r.finish(); err != nil {
-		return nil, nil, v.store.versions.note(err)
+		return nil, nil, v.store.versions.noteAt(err, v.Block.Height)
 	}
 	if present {
 		encoded, err = proof.Presence(r.branchOf(found[0]))
@@ -207,7 +208,7 @@ func (v *View) Export(prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
 	r.listed = e.listing.entries
 	r.fill(&e.listing)
 	if err := r.finish(); err != nil {
-		return nil, v.store.versions.note(err)
+		return nil, v.store.versions.noteAt(err, v.Block.Height)
 	}
 	if len(e.listing.entries) > proof.MaxChunkBytes {
 		return nil, fmt.Errorf("the keys under %s cannot be cut into chunks", prefix)

@@ -35,6 +35,7 @@ type writer struct {
 	mu          sync.Mutex
 	workers     *workers
 	speculation *speculation // may be nil
+	awaited     []*awaitedLoss
 }
 
 // change makes the next version of a line. It may return one together with an error: that of the last good block.

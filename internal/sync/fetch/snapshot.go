@@ -75,13 +75,22 @@ func (f *Fetcher) missesState(p proof.Prefix) bool {
 	return slices.ContainsFunc(missing, func(q proof.Prefix) bool { return p.Covers(q) || q.Covers(p) })
 }
 
+// decodeChunkFor fails unless an answer is for a prefix, or a leftmost part of it.
+func decodeChunkFor(asked proof.Prefix, m *wire.Snapshot) (*proof.Chunk, error) {
+	chunk, err := proof.DecodeChunk(m.Chunk)
+	if err == nil && (!asked.Covers(chunk.Prefix) || chunk.Prefix.Bits != asked.Bits) {
+		err = errors.New("a chunk of another prefix")
+	}
+	return chunk, err
+}
+
 func (f *Fetcher) takeSnapshot(s *supplier, m *wire.Snapshot) {
 	r := f.replied(s, m.ID)
 	if r == nil || r.prefix == nil {
 		return
 	}
-	chunk, err := proof.DecodeChunk(m.Chunk)
-	if err != nil || !r.prefix.Covers(chunk.Prefix) || chunk.Prefix.Bits != r.prefix.Bits {
+	chunk, err := decodeChunkFor(*r.prefix, m)
+	if err != nil {
 		f.retire(r)
 		f.lied(s, "sent state that was not asked for")
 		f.wake()

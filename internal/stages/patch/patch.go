@@ -1,0 +1,206 @@
+// Package patch has damaged parts of the state replaced from peers, while the node stays at its head and answers for
+// all other keys. The state checks what comes against hashes that it still has, so no peer is trusted.
+//
+// Damage that has no known hash, or that no peer supplies in time, is left to package recovery.
+package patch
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/stages/applier"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/history"
+	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/stage"
+	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+)
+
+const (
+	// Patience is for how long peers may supply nothing. A node that has just started finds some in that time.
+	Patience = 10 * time.Second
+	// reviewInterval is how often what is still lost is read again, and a block that waits is tried again.
+	reviewInterval = time.Second
+	// restTime after each job leaves the state to the blocks, however many readers meet the damage.
+	restTime = 5 * time.Millisecond
+	// maxFutile times a block may fail on damage that cannot then be found.
+	maxFutile = 3
+	// pageBytes are about what is read for each part.
+	pageBytes = 128 << 10
+)
+
+// Patcher is the stage.
+//
+// Invariant: the applier is paused only while Covers holds, and then for at most reviewInterval and a job.
+type Patcher struct {
+	stage.Defaults
+	loop     *loop.Loop
+	state    storage.State
+	head     *blocktree.Head
+	applier  *applier.Applier
+	repairer *history.Repairer
+	enabled  bool
+
+	episode  episode
+	working  bool   // a job, or the rest after it, is under way
+	patches  uint64 // jobs that have replaced something, or have ended an episode
+	reported string // the last damage that was logged
+	futile   int    // failures in a row of the block after futileAt
+	futileAt chain.Ref
+}
+
+// episode lasts from when damage is met until none is left.
+type episode struct {
+	began      time.Time // zero if there is none
+	suppliedAt time.Time // or when parts were first wanted
+	wants      []statedb.Want
+	parts      []statedb.Part // for the next job
+	taken      int
+	review     machine.Timer
+	reviewDue  bool
+	blocked    bool // a job of the applier has failed
+	givenUp    bool
+}
+
+// New makes the stage. Unless it is enabled, it covers nothing.
+func New(s *stage.Shared, h *history.History, a *applier.Applier, enabled bool) *Patcher {
+	return &Patcher{loop: s.Loop, state: s.State, head: s.Head, applier: a, repairer: h.Repairer(), enabled: enabled}
+}
+
+// Covers reports that any damage to the state is this stage's to deal with.
+func (p *Patcher) Covers() bool {
+	if !p.enabled || p.episode.givenUp || !p.head.HasState() {
+		return false
+	}
+	patchable, _ := p.state.Patchable()
+	return patchable
+}
+
+// Await takes a job that has failed on damage, and reports whether it will be tried again after a patch.
+func (p *Patcher) Await() bool {
+	if !p.Covers() || p.state.Damage() == nil {
+		return false
+	}
+	p.block(true)
+	return true
+}
+
+func (p *Patcher) block(blocked bool) {
+	p.episode.blocked = blocked
+	p.applier.Pause(blocked)
+}
+
+// Wants lists the parts to ask for. The slice must not be changed.
+func (p *Patcher) Wants() []statedb.Want { return p.episode.wants }
+
+// Offer takes an answer for one of those.
+func (p *Patcher) Offer(part statedb.Part) {
+	if e := &p.episode; slices.ContainsFunc(e.wants, func(w statedb.Want) bool { return w.Prefix == part.Prefix }) {
+		e.parts = append(e.parts, part)
+		p.loop.React()
+	}
+}
+
+// Resuming keeps a start from ending below the head that the saved blocks lead to.
+func (p *Patcher) Resuming() bool { return p.episode.blocked }
+
+// Report lets readers wait for a patch.
+func (p *Patcher) Report(picture *view.Picture) {
+	picture.Patching, picture.Patches = p.enabled && !p.episode.givenUp, p.patches
+}
+
+// Step starts a job if there is new damage, an answer, or a review that is due.
+func (p *Patcher) Step() {
+	e := &p.episode
+	if !p.enabled || p.working {
+		return
+	}
+	damage := p.state.Damage()
+	if damage == nil || !p.Covers() {
+		p.end(e.givenUp && damage != nil)
+		return
+	}
+	isNew := e.began.IsZero()
+	if _, news := p.state.Patchable(); p.loop.StateBusy() || !(isNew || news || e.reviewDue || len(e.parts) > 0) {
+		return
+	}
+	if isNew {
+		e.began = p.loop.Now()
+	}
+	if isNew && damage.Error() != p.reported { // a reader of an earlier version may meet what has been replaced
+		p.reported = damage.Error()
+		p.repairer.Report(damage)
+	}
+	p.run()
+}
+
+func (p *Patcher) end(givenUp bool) {
+	if p.episode.review != nil {
+		p.episode.review.Stop()
+	}
+	p.block(false)
+	p.episode = episode{givenUp: givenUp}
+}
+
+func (p *Patcher) run() {
+	e := &p.episode
+	parts, again := e.parts, e.reviewDue
+	e.parts, e.reviewDue, p.working = nil, false, true
+	p.applier.DropBranch()
+	var result statedb.Patched
+	var err error
+	p.loop.DoState(machine.Cost{ReadBytes: (1 + len(parts)) * pageBytes}, func() { result, err = p.state.Patch(parts, again) }, func() {
+		p.loop.After(restTime, func() { p.working = false })
+		switch {
+		case errors.Is(err, statedb.ErrCorrupt):
+			p.giveUp(err.Error())
+		case p.loop.Succeeded(err):
+			p.take(result, again)
+		}
+	})
+}
+
+// take follows a job.
+func (p *Patcher) take(result statedb.Patched, reviewed bool) {
+	e, now := &p.episode, p.loop.Now()
+	if result.Taken > 0 || len(e.wants) == 0 {
+		e.suppliedAt = now
+	}
+	e.wants, e.taken = result.Wants, e.taken+result.Taken
+	done := len(e.wants) == 0
+	if at := p.state.Head(); at != p.futileAt || result.Taken > 0 {
+		p.futile, p.futileAt = 0, at
+	} else if done && e.blocked {
+		p.futile++
+	}
+	if done || result.Taken > 0 {
+		p.patches++
+	}
+	if done || result.Taken > 0 || reviewed {
+		p.block(false)
+	}
+	switch {
+	case p.futile >= maxFutile:
+		p.giveUp("a block keeps failing on damage that cannot be found")
+	case done:
+		if e.taken > 0 {
+			p.loop.Log.Info("the damaged parts of the state have been replaced from peers", "parts", e.taken, "took", now.Sub(e.began))
+		}
+		p.end(false)
+	case now.Sub(e.suppliedAt) >= Patience && len(e.parts) == 0:
+		p.giveUp("no peer has supplied them")
+	case e.review == nil:
+		e.review = p.loop.After(reviewInterval, func() { e.review, e.reviewDue = nil, true })
+	}
+}
+
+// giveUp leaves the damage to recovery, which learns of it from the state.
+func (p *Patcher) giveUp(why string) {
+	p.loop.Log.Warn("the damaged parts of the state cannot be replaced at the head, so the node will refuse queries while it repairs the whole", "why", why)
+	p.end(true)
+}
