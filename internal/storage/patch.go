@@ -6,6 +6,6 @@ import "github.com/tessel-network/tessel/internal/storage/statedb"
 func (d *OnDisk) Patchable() (patchable, news bool) { return d.Store().Patchable() }
 
 // Patch implements State.
-func (d *OnDisk) Patch(parts []statedb.Part, again bool) (statedb.Patched, error) {
-	return d.Store().Patch(parts, again)
+func (d *OnDisk) Patch(from statedb.Supply) (statedb.Patched, error) {
+	return d.Store().Patch(from)
 }

@@ -96,7 +96,7 @@ type State interface {
 	Damage() error
 	// Patchable may be called by any goroutine.
 	Patchable() (patchable, news bool)
-	Patch(parts []statedb.Part, again bool) (statedb.Patched, error)
+	Patch(from statedb.Supply) (statedb.Patched, error)
 	CheckHistory(height uint64) error
 	// Salvage is statedb's, and says how far the import would have come. The next Import, Refill,
 	// FinishImport or SetAside commits it. Until then the state is as it was.

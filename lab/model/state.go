@@ -64,7 +64,7 @@ func (s *State) Damage() error { return nil }
 func (s *State) Patchable() (patchable, news bool) { return false, false }
 
 // Patch has nothing to replace.
-func (s *State) Patch([]statedb.Part, bool) (statedb.Patched, error) { return statedb.Patched{}, nil }
+func (s *State) Patch(statedb.Supply) (statedb.Patched, error) { return statedb.Patched{}, nil }
 
 // WindowBytes is how many bytes of final diffs one Apply should be given.
 func (s *State) WindowBytes() int { return windowBytes }

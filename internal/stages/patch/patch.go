@@ -30,6 +30,8 @@ const (
 	restTime = 5 * time.Millisecond
 	// maxFutile times a block may fail on damage that cannot then be found.
 	maxFutile = 3
+	// maxLosingBytes of blocks that peers have left are held in memory by a job.
+	maxLosingBytes = 32 << 20
 	// pageBytes are about what is read for each part.
 	pageBytes = 128 << 10
 )
@@ -41,6 +43,7 @@ type Patcher struct {
 	stage.Defaults
 	loop     *loop.Loop
 	state    storage.State
+	tree     *blocktree.Tree
 	head     *blocktree.Head
 	applier  *applier.Applier
 	repairer *history.Repairer
@@ -59,7 +62,8 @@ type episode struct {
 	began      time.Time // zero if there is none
 	suppliedAt time.Time // or when parts were first wanted
 	wants      []statedb.Want
-	parts      []statedb.Part // for the next job
+	parts      []statedb.Part  // for the next job
+	fork       *blocktree.Node // losingFork at the last job
 	taken      int
 	review     machine.Timer
 	reviewDue  bool
@@ -69,7 +73,7 @@ type episode struct {
 
 // New makes the stage. Unless it is enabled, it covers nothing.
 func New(s *stage.Shared, h *history.History, a *applier.Applier, enabled bool) *Patcher {
-	return &Patcher{loop: s.Loop, state: s.State, head: s.Head, applier: a, repairer: h.Repairer(), enabled: enabled}
+	return &Patcher{loop: s.Loop, state: s.State, tree: s.Tree, head: s.Head, applier: a, repairer: h.Repairer(), enabled: enabled}
 }
 
 // Covers reports that any damage to the state is this stage's to deal with.
@@ -125,8 +129,8 @@ func (p *Patcher) Step() {
 		p.end(e.givenUp && damage != nil)
 		return
 	}
-	isNew := e.began.IsZero()
-	if _, news := p.state.Patchable(); p.loop.StateBusy() || !(isNew || news || e.reviewDue || len(e.parts) > 0) {
+	isNew, fork := e.began.IsZero(), p.losingFork()
+	if _, news := p.state.Patchable(); p.loop.StateBusy() || !(isNew || news || e.reviewDue || len(e.parts) > 0 || fork != e.fork) {
 		return
 	}
 	if isNew {
@@ -136,7 +140,7 @@ func (p *Patcher) Step() {
 		p.reported = damage.Error()
 		p.repairer.Report(damage)
 	}
-	p.run()
+	p.run(fork)
 }
 
 func (p *Patcher) end(givenUp bool) {
@@ -147,20 +151,35 @@ func (p *Patcher) end(givenUp bool) {
 	p.episode = episode{givenUp: givenUp}
 }
 
-func (p *Patcher) run() {
+// losingFork is where the best chain leaves the state's, or nil if it does not, or too far back.
+func (p *Patcher) losingFork() *blocktree.Node {
+	at := p.head.Applied()
+	if fork := p.tree.Fork(at, p.tree.Best()); fork != nil && fork != at && at.BytesSince(fork) <= maxLosingBytes {
+		return fork
+	}
+	return nil
+}
+
+func (p *Patcher) run(fork *blocktree.Node) {
 	e := &p.episode
-	parts, again := e.parts, e.reviewDue
-	e.parts, e.reviewDue, p.working = nil, false, true
+	supply, reviewed := statedb.Supply{Parts: e.parts, Again: e.reviewDue || fork != e.fork}, e.reviewDue
+	cost := machine.Cost{ReadBytes: (1 + len(e.parts)) * pageBytes}
+	if at := p.head.Applied(); fork != nil {
+		supply.Ancestor = fork.Height
+		supply.Losing, _ = p.applier.Blocks(p.tree.Stretch(fork, at, at.Height))
+		cost.ReadBytes += int(at.BytesSince(fork))
+	}
+	e.parts, e.reviewDue, e.fork, p.working = nil, false, fork, true
 	p.applier.DropBranch()
 	var result statedb.Patched
 	var err error
-	p.loop.DoState(machine.Cost{ReadBytes: (1 + len(parts)) * pageBytes}, func() { result, err = p.state.Patch(parts, again) }, func() {
+	p.loop.DoState(cost, func() { result, err = p.state.Patch(supply) }, func() {
 		p.loop.After(restTime, func() { p.working = false })
 		switch {
 		case errors.Is(err, statedb.ErrCorrupt):
 			p.giveUp(err.Error())
 		case p.loop.Succeeded(err):
-			p.take(result, again)
+			p.take(result, reviewed)
 		}
 	})
 }

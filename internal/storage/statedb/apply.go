@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tessel-network/tessel/chain"
@@ -49,7 +50,7 @@ type sealer func(b *Block, root chain.Hash) error
 
 func (w *writer) apply(ctx context.Context, l line, blocks Blocks, seal sealer) error {
 	_, final, _ := w.versions.current()
-	return w.inWindows(ctx, l, blocks, final, true, func(v *version, win *window) (*version, error) {
+	err := w.inWindows(ctx, l, blocks, final, true, func(v *version, win *window) (*version, error) {
 		if v.Importing != nil {
 			return nil, fmt.Errorf("block %s cannot be applied while a snapshot is being imported", win.blocks[0].Ref)
 		}
@@ -61,6 +62,10 @@ func (w *writer) apply(ctx context.Context, l line, blocks Blocks, seal sealer) 
 		}
 		return w.applyWindow(ctx, v, win, seal)
 	})
+	if _, lost := errors.AsType[*lostError](err); lost && seal == nil {
+		w.locateAhead(Above(l.tip().Block.Height+1, blocks))
+	}
+	return err
 }
 
 func checkHeights(parent uint64, window []Block) error {

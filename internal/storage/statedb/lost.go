@@ -58,8 +58,7 @@ func (w *worker) locate(err error) error {
 	defer r.release()
 	check := func(pg page, index int, bits uint64) {
 		r.space.reset()
-		_, _, err := r.readSound(pg, index, proof.Prefix{Bits: bits, Len: pg.buckets()[index].depth})
-		found = firstOf(found, lostAt(err, bits))
+		found = firstOf(found, r.checkBucket(pg, index, bits))
 	}
 	for _, b := range w.buckets {
 		check(b.page, b.index, b.first)
@@ -75,6 +74,49 @@ func (w *worker) locate(err error) error {
 		return &lostError{error: err}
 	}
 	return found
+}
+
+// maxWritesAhead are two full blocks' worth, and take about as long to look into as one to apply.
+const maxWritesAhead = 8192
+
+// locateAhead notes the damage that the blocks after a failed one would meet. Each would otherwise wait for its own round of
+// requests, and a reorg would begin again each time.
+func (w *writer) locateAhead(blocks Blocks) {
+	head, pin := w.versions.retainHead()
+	defer w.versions.release(pin)
+	r, writes := w.newReader(nil), 0
+	defer r.release()
+	for b, err := range blocks {
+		if err != nil || writes >= maxWritesAhead {
+			return
+		}
+		for write := range b.Diff.Writes() {
+			r.space.reset()
+			p := pathOf(write.Key)
+			n, at, err := r.aside().pageAlong(head.root, p)
+			if err == nil {
+				i, first := tileAlong(page(n.data).buckets(), at.Bits, p.bits())
+				err = r.checkBucket(n.data, i, first)
+			}
+			_ = w.versions.note(err)
+			writes++
+		}
+	}
+}
+
+// pageAlong finds the page that holds a path.
+func (t trees) pageAlong(n *node, p *path) (_ *node, at proof.Prefix, err error) {
+	for ; ; n, at = n.child[p.side(int(at.Len))], at.Child(p.side(int(at.Len))) {
+		if n, err = t.load(n, at.Len); err != nil || !n.isInner() {
+			return n, at, err
+		}
+	}
+}
+
+// checkBucket reads all of one that starts at some bits.
+func (r *reader) checkBucket(pg page, index int, first uint64) error {
+	_, _, err := r.readSound(pg, index, proof.Prefix{Bits: first, Len: pg.buckets()[index].depth})
+	return lostAt(err, first)
 }
 
 // loss is a place where a read has failed, and the height that it was at.

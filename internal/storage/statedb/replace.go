@@ -31,6 +31,17 @@ type Part struct {
 	Entries []byte
 }
 
+// Supply is what a call of Patch is given.
+type Supply struct {
+	Parts []Part
+	// Losing, unless nil, are the blocks from above Ancestor up to the head, if peers may have left those.
+	// Nothing is then wanted above Ancestor, and their diffs make up for that.
+	Losing   Blocks
+	Ancestor uint64
+	// Again has all that was found lost read once more. Finality or a reorg may have made it needless.
+	Again bool
+}
+
 // Patched is the outcome of a call of Patch.
 type Patched struct {
 	Taken int // buckets and values that the parts have supplied
@@ -46,10 +57,9 @@ func (s *Store) Patchable() (patchable, news bool) {
 	return !vs.needsSalvage && vs.head.Importing == nil, len(vs.losses) > 0
 }
 
-// Patch looks into the damage that has been met since the last call, replaces what it can from some parts, and says what
-// is still wanted. With again set it also reads once more what it has found lost, which finality may have made needless.
+// Patch looks into the damage that has been met since the last call, replaces what it can of that, and says what is still wanted.
 // Once nothing is wanted, Damage is nil. A checkpoint begins at once. A Branch from before the call keeps the damage.
-func (s *Store) Patch(parts []Part, again bool) (result Patched, err error) {
+func (s *Store) Patch(from Supply) (result Patched, err error) {
 	w, changed := s.writer, false
 	err = w.locked(func(head *version, final uint64) error {
 		if head.Importing != nil {
@@ -58,8 +68,11 @@ func (s *Store) Patch(parts []Part, again bool) (result Patched, err error) {
 		if head.History.Oldest < head.oldestGiven(final) { // or the scrub would go on reading history that no peer has
 			w.publish(head, final, false)
 		}
-		p := patcher{Store: s, final: final, parts: parts, seen: map[proof.Prefix]*awaitedLoss{}}
-		err := p.run(again)
+		p := patcher{Store: s, final: final, Supply: from, seen: map[proof.Prefix]bool{}}
+		if from.Losing == nil {
+			p.Ancestor = head.Block.Height
+		}
+		err := p.run()
 		if result, changed = p.Patched, p.Taken > 0 || p.rewritten; changed {
 			w.replaced.Store(true)
 		}
@@ -94,14 +107,15 @@ type awaitedLoss struct {
 type patcher struct {
 	*Store
 	Patched
-	final     uint64
-	parts     []Part
+	final uint64
+	Supply
 	queue     []*awaitedLoss
-	seen      map[proof.Prefix]*awaitedLoss // the pages that this call has read
+	seen      map[proof.Prefix]bool  // the pages that this call has read
+	own       map[path][]chain.Write // those of the losing blocks, in order; nil until they are needed
 	rewritten bool
 }
 
-func (p *patcher) run(again bool) error {
+func (p *patcher) run() error {
 	w := p.writer
 	p.queue, w.awaited = w.awaited, nil
 	known := map[loss]bool{}
@@ -116,7 +130,7 @@ func (p *patcher) run(again bool) error {
 	wanted := map[Want]bool{}
 	for i := 0; i < len(p.queue); i++ {
 		a := p.queue[i]
-		if again || len(a.wants) == 0 || slices.ContainsFunc(a.wants, p.isAnswered) {
+		if p.Again || len(a.wants) == 0 || slices.ContainsFunc(a.wants, p.isAnswered) {
 			if err := p.examine(a); err != nil {
 				return err
 			}
@@ -139,7 +153,7 @@ func (p *patcher) run(again bool) error {
 }
 
 func (p *patcher) isAnswered(want Want) bool {
-	return slices.ContainsFunc(p.parts, func(part Part) bool { return part.Prefix == want.Prefix })
+	return slices.ContainsFunc(p.Parts, func(part Part) bool { return part.Prefix == want.Prefix })
 }
 
 // examine replaces what it can of a loss, and sets its wants.
@@ -160,15 +174,11 @@ func (p *patcher) examine(a *awaitedLoss) error {
 	if err != nil {
 		return err
 	}
-	n, at := head.root, proof.Prefix{}
-	for ; ; n, at = n.child[a.path.side(int(at.Len))], at.Child(a.path.side(int(at.Len))) {
-		if n, err = p.disk.aside().load(n, at.Len); err != nil {
-			return err
-		}
-		if !n.isInner() {
-			return p.replacePage(a, r, n, at)
-		}
+	n, at, err := p.disk.aside().pageAlong(head.root, &a.path)
+	if err != nil {
+		return err
 	}
+	return p.replacePage(a, r, n, at)
 }
 
 // replaceValues writes again those of some lost values that the parts have, and wants the rest.
@@ -176,8 +186,8 @@ func (p *patcher) replaceValues(a *awaitedLoss, lost []leaf, height uint64) erro
 	log := p.disk.logs[valueLog]
 	var copies []valueCopy
 	for _, l := range lost {
-		want := Want{proof.Prefix{Bits: l.path.bits(), Len: proof.MaxPrefixBits}, height}
-		if raw := p.entryWith(want.Prefix, l.hash); raw != nil {
+		want := Want{proof.Prefix{Bits: l.path.bits(), Len: proof.MaxPrefixBits}, min(height, p.Ancestor)}
+		if raw := p.entryOf(&l, want.Prefix); raw != nil {
 			copies = append(copies, valueCopy{l.address(log.end.Load()), log.append(raw)})
 		} else {
 			a.wants = append(a.wants, want)
@@ -191,18 +201,38 @@ func (p *patcher) replaceValues(a *awaitedLoss, lost []leaf, height uint64) erro
 	return nil
 }
 
-func (p *patcher) entryWith(at proof.Prefix, hash chain.Hash) []byte {
-	for _, part := range p.parts {
-		if !part.Prefix.Covers(at) {
-			continue
+// entryOf is nil unless the supply has the entry of a leaf, which lies under a prefix.
+func (p *patcher) entryOf(l *leaf, at proof.Prefix) []byte {
+	writes := slices.Clone(p.ownWrites()[l.path])
+	for _, part := range p.Parts {
+		if part.Prefix.Covers(at) {
+			writes = slices.AppendSeq(writes, chain.WritesOf(part.Entries))
 		}
-		for w := range chain.WritesOf(part.Entries) {
-			if w.Value != nil && proof.LeafOf(w.Key, w.Value).Hash == hash {
-				return w.Append(nil)
-			}
+	}
+	for _, w := range writes {
+		if w.Value != nil && proof.LeafOf(w.Key, w.Value).Hash == l.hash {
+			return w.Append(nil)
 		}
 	}
 	return nil
+}
+
+// ownWrites are those of the losing blocks, as far as they can be read.
+func (p *patcher) ownWrites() map[path][]chain.Write {
+	if p.own != nil || p.Losing == nil {
+		return p.own
+	}
+	p.own = map[path][]chain.Write{}
+	for b, err := range p.Losing {
+		if err != nil {
+			break
+		}
+		for w := range b.Diff.Writes() {
+			at := *pathOf(w.Key)
+			p.own[at] = append(p.own[at], w)
+		}
+	}
+	return p.own
 }
 
 // replacement is all the entries that a page's buckets had, or others that give its hash under its waiting leaves.
@@ -218,10 +248,10 @@ func (p *pass) replaces(at proof.Prefix) bool {
 
 // replacePage rewrites one of the head's pages if it has lost buckets, and all of them have been supplied.
 func (p *patcher) replacePage(a *awaitedLoss, r *reader, n *node, at proof.Prefix) error {
-	if p.seen[at] != nil {
+	if p.seen[at] {
 		return nil
 	}
-	p.seen[at] = a
+	p.seen[at] = true
 	pg, head, damaged, before := page(n.data), p.writer.tip(), false, len(a.wants)
 	var entries []byte
 	for _, b := range bucketsOf(nil, n, at) {
@@ -241,7 +271,7 @@ func (p *patcher) replacePage(a *awaitedLoss, r *reader, n *node, at proof.Prefi
 				p.Taken++
 			} else {
 				// The lowest height that will do suits a peer that is behind. Others answer at their finalized block.
-				a.wants = append(a.wants, Want{b.at, min(pg.height(), head.Block.Height)})
+				a.wants = append(a.wants, Want{b.at, min(pg.height(), p.Ancestor)})
 			}
 		}
 		entries, damaged = append(entries, own...), true
@@ -302,18 +332,31 @@ func (r *reader) readSound(pg page, index int, at proof.Prefix) (entries []byte,
 
 // bucketFrom adds what a part has under some prefixes to a bucket's sound entries. It reports whether any part then gives the bucket its hash.
 func (p *patcher) bucketFrom(b part, sound []byte, lost []proof.Prefix) (entries []byte, ok bool) {
-	for _, offered := range p.parts {
+	for _, offered := range p.Parts {
 		if offered.Prefix != b.at {
 			continue
 		}
 		raws, hashes := map[path][]byte{}, map[path]chain.Hash{}
-		for i, source := range [][]byte{offered.Entries, sound} {
-			for w := range chain.WritesOf(source) {
-				l := proof.LeafOf(w.Key, w.Value)
-				if w.Value != nil && (i > 0 || slices.ContainsFunc(lost, func(at proof.Prefix) bool { return at.Holds(&l.Path) })) {
-					raws[path(l.Path[:])], hashes[path(l.Path[:])] = w.Append(nil), l.Hash
-				}
+		put := func(w chain.Write, at *path) {
+			if delete(hashes, *at); w.Value != nil {
+				raws[*at], hashes[*at] = w.Append(nil), proof.LeafOf(w.Key, w.Value).Hash
 			}
+		}
+		isLost := func(at *path) bool {
+			return slices.ContainsFunc(lost, func(q proof.Prefix) bool { return q.Bits <= at.bits() && at.bits() <= lastOf(q.Bits, q.Len) })
+		}
+		for w := range chain.WritesOf(offered.Entries) {
+			if at := pathOf(w.Key); isLost(at) {
+				put(w, at)
+			}
+		}
+		for at, writes := range p.ownWrites() {
+			if isLost(&at) {
+				put(writes[len(writes)-1], &at)
+			}
+		}
+		for w := range chain.WritesOf(sound) {
+			put(w, pathOf(w.Key))
 		}
 		for _, l := range b.leaves {
 			delete(raws, l.path) // the hash says nothing of what lies under a waiting leaf

@@ -26,7 +26,7 @@ func patchOnce(t *testing.T, s *Store, parts []Part) Patched {
 	if patchable, _ := s.Patchable(); !patchable {
 		t.Fatalf("it cannot patch: %v", s.Damage())
 	}
-	p, err := s.Patch(parts, false)
+	p, err := s.Patch(Supply{Parts: parts})
 	must(t, err)
 	return p
 }

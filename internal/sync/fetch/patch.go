@@ -28,9 +28,10 @@ const (
 
 // patchRound is the asking for one part.
 type patchRound struct {
-	asked  []*supplier
-	due    int // peers to ask as soon as they have room
-	nextAt time.Time
+	asked    []*supplier
+	due      int // peers to ask as soon as they have room
+	nextAt   time.Time
+	requests int // in all rounds
 }
 
 // patchRequest is open from when a peer is asked for a part until it has sent all of that, or has refused.
@@ -62,7 +63,8 @@ func (f *Fetcher) planPatches() {
 			}
 		}
 	}
-	for _, want := range wants {
+	// A part that nobody has must not keep the others from the peers.
+	for _, want := range slices.SortedStableFunc(slices.Values(wants), func(a, b stages.Want) int { return rounds[a].requests - rounds[b].requests }) {
 		f.askForPatch(want, rounds[want], now)
 	}
 	if f.patchRounds = rounds; len(wants) == 0 && !slices.ContainsFunc(f.suppliers, func(s *supplier) bool { return len(s.patches) > 0 }) {
@@ -91,6 +93,7 @@ func (f *Fetcher) askForPatch(want stages.Want, r *patchRound, now time.Time) {
 		if !slices.ContainsFunc(s.patches, func(q *patchRequest) bool { return q.want == want }) {
 			q := &patchRequest{want: want, rest: []proof.Prefix{want.Prefix}}
 			s.patches, s.peer.Unasked = append(s.patches, q), false
+			r.requests++
 			f.sendPatchRequest(s, q)
 		}
 	}
