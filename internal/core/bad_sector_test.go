@@ -299,6 +299,21 @@ func TestOnlyTheLostKeysAreRefusedUntilASalvageTakesOverFromSilentPeers(t *testi
 	w.expectSound() // from its own blocks
 }
 
+func TestALoneArchiveSoonRepairsABadSectorFromItsOwnBlocks(t *testing.T) {
+	testmark.Slow(t)
+	w := newSectorWorld(t, 7, 1, func(cfg *core.Config) { cfg.Stages.History = 0 })
+	w.peers[0].host.Kill()
+	w.nodes = []*player{w.victim}
+	w.spoil(".extents", 6, false)
+	if w.disks[w.victim].state.Store().Scrub(t.Context()) == nil {
+		t.Fatal("nothing is lost")
+	}
+	if w.play(patch.Patience * 2 / 3); w.disks[w.victim].state.Damage() != nil {
+		t.Error("it still waits for a peer")
+	}
+	w.expectSound()
+}
+
 func TestAReorgThatMeetsBadSectorsWaitsOnlyForThem(t *testing.T) {
 	testmark.Slow(t)
 	w := newSectorWorld(t, 5, 2, nil)

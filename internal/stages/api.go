@@ -198,6 +198,7 @@ func (s *Stages) RepairFrom(height uint64) {
 func (s *Stages) Heard() {
 	s.liveness.Heard()
 	s.recovery.Heard()
+	s.patcher.Heard()
 	if s.view.HasDamage() { // a reader cannot wake the stages, and no block may come to do so
 		s.loop.React()
 	}

@@ -43,6 +43,10 @@
 - name: A chunk of state is proved whole by the root (a snapshot field that no root covers)
   never: 'hash != root'
   test: TestAChunkWithAKeyLeftOutAddedOrMovedFails
+- name: What replaces a lost bucket has the hash that the node knows for it
+  old: '== page(b.node.data).buckets()[b.index].hash'
+  new: '!= chain.Hash([32]byte{1})'
+  test: TestAPartIsTakenOnlyWithTheKnownHash
 - name: An answer is measured by its bytes, so an honest server is never banned
   never: 'a.room < 0 && (i > 0 || carried > chain.MaxPayloadBytes)'
   test: TestHeadersThatUnderstateTheirPayloadsCannotSwellAnAnswer

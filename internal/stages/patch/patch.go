@@ -22,8 +22,10 @@ import (
 )
 
 const (
-	// Patience is for how long peers may supply nothing. A node that has just started finds some in that time.
+	// Patience is for how long peers may supply nothing.
 	Patience = 10 * time.Second
+	// lonePatience is that of a node that hears nobody. One that has just started finds its former peers in less.
+	lonePatience = 4 * time.Second
 	// reviewInterval is how often what is still lost is read again, and a block that waits is tried again.
 	reviewInterval = time.Second
 	// restTime after each job leaves the state to the blocks, however many readers meet the damage.
@@ -68,6 +70,7 @@ type episode struct {
 	review     machine.Timer
 	reviewDue  bool
 	blocked    bool // a job of the applier has failed
+	heard      bool // some peer has sent something
 	givenUp    bool
 }
 
@@ -109,6 +112,9 @@ func (p *Patcher) Offer(part statedb.Part) {
 		p.loop.React()
 	}
 }
+
+// Heard notes a message from any peer.
+func (p *Patcher) Heard() { p.episode.heard = len(p.episode.wants) > 0 }
 
 // Resuming keeps a start from ending below the head that the saved blocks lead to.
 func (p *Patcher) Resuming() bool { return p.episode.blocked }
@@ -213,6 +219,8 @@ func (p *Patcher) take(result statedb.Patched, reviewed bool) {
 		p.end(false)
 	case now.Sub(e.suppliedAt) >= Patience && len(e.parts) == 0:
 		p.giveUp("no peer has supplied them")
+	case now.Sub(e.suppliedAt) >= lonePatience && !e.heard:
+		p.giveUp("the node hears no peer")
 	case e.review == nil:
 		e.review = p.loop.After(reviewInterval, func() { e.review, e.reviewDue = nil, true })
 	}

@@ -371,7 +371,7 @@ func (p *patcher) bucketFrom(b part, sound []byte, lost []proof.Prefix) (entries
 			copy(l.Path[:], at[:])
 			leaves, entries = append(leaves, l), append(entries, raws[at]...)
 		}
-		// Defence: what replaces damage has the hash that the node knows for it.
+		// Defence: what replaces a lost bucket has the hash that the node knows for it.
 		if proof.SubtreeHash(leaves, int(b.at.Len)) == page(b.node.data).buckets()[b.index].hash {
 			return entries, true
 		}
