@@ -184,7 +184,14 @@ func TestARunningNodeWithNoPeerRepairsItsStateFromItsFile(t *testing.T) {
 	if _, _, err := c.source.Get(api.Latest, key); err == nil {
 		t.Fatal("the damage was not noticed")
 	}
-	c.growTo(21)
+	c.growTo(21) // which needs no lost key, and so does not wait for the repair
+	await(t, "the repair", func() bool {
+		_, values, err := c.source.Get(api.Latest, key)
+		if err == nil && !bytes.Equal(values[0], want) {
+			t.Fatalf("it answers %q", values)
+		}
+		return err == nil && c.source.Status().Head.Height == 21
+	})
 	if _, values, err := c.source.Get(api.Latest, key); err != nil || !bytes.Equal(values[0], want) {
 		t.Fatalf("it answers %q: %v", values, err)
 	}

@@ -46,6 +46,7 @@ type sectorWorld struct {
 	adjust func(*core.Config) // for the victim
 
 	refused, worstLag time.Duration // of the victim, in play
+	lostState         bool          // the victim has, however briefly
 	signedAt          map[uint64]time.Duration
 }
 
@@ -123,6 +124,11 @@ func (w *sectorWorld) boot(n *player, files *vfs.MemFS) {
 			w.adjust(cfg)
 		}
 	})
+	if n == w.victim {
+		n.host.Call(func() {
+			n.core.Stages.Listen(stages.Listener{Changed: func() { w.lostState = w.lostState || !n.core.Stages.HasState() }})
+		})
+	}
 }
 
 func (w *sectorWorld) must(err error) {
@@ -204,8 +210,8 @@ func (w *sectorWorld) expectSound() {
 
 func (w *sectorWorld) expectPrompt() {
 	w.t.Helper()
-	if w.t.Logf("the worst lag was %v", w.worstLag); w.refused > 0 || w.worstLag >= time.Second {
-		w.t.Errorf("it refused for %v, and a block was %v late", w.refused, w.worstLag)
+	if w.t.Logf("the worst lag was %v", w.worstLag); w.lostState || w.refused > 0 || w.worstLag >= time.Second {
+		w.t.Errorf("it refused for %v, and a block was %v late; it gave up its state: %v", w.refused, w.worstLag, w.lostState)
 	}
 }
 
