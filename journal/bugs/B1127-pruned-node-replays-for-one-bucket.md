@@ -14,6 +14,8 @@ Without a checkpoint a node must check every root from block 0 (P3, P7). Peers h
 
 ## Fix
 
+A running node now [patches a bad sector at its head](../patching-at-the-head.md), before finality can pass that. What follows is for the salvage.
+
 The node now takes the later chunks, and tries to finish at its former head. It undoes the writes that the blocks between made to those chunks: each such key gets its last value in the saved diffs, or is taken to be new.
 The signed root of the former head proves or refutes that guess, so no root is passed over. A wrong guess is dropped, and the import is set aside as before, but now complete. So it is if peers send no chunk for as long as the state would take to fetch.
 
