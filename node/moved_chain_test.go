@@ -190,7 +190,7 @@ func TestARunningNodeWithNoPeerRepairsItsStateFromItsFile(t *testing.T) {
 		if err == nil && !bytes.Equal(values[0], want) {
 			t.Fatalf("it answers %q", values)
 		}
-		return err == nil && c.source.Status().Head.Height == 21
+		return err == nil && c.source.head().Hash() == c.headers[21].Hash()
 	})
 	if _, values, err := c.source.Get(api.Latest, key); err != nil || !bytes.Equal(values[0], want) {
 		t.Fatalf("it answers %q: %v", values, err)
