@@ -60,14 +60,18 @@ func forward(members *atomic.Pointer[[]*client.Client], method string, toAll boo
 			})
 		}
 		for ; ctx.Err() == nil; time.Sleep(askPeriod / 10) {
-			leader := firstOf(ctx, *all, func(ctx context.Context, c *client.Client) (leads bool) {
-				return c.Call(ctx, "dev_leads", nil, &leads) == nil && leads
-			})
+			leader := leaderOf(ctx, *all)
 			if leader == nil {
 				continue
 			}
 			var result jsontext.Value
-			err := leader.Call(ctx, method, params, &result)
+			waiting, giveUp := context.WithCancelCause(ctx)
+			go func() {
+				awaitReplacement(waiting, *all, leader)
+				giveUp(errors.New("it is silent, and another leads"))
+			}()
+			err := leader.Call(waiting, method, params, &result)
+			giveUp(nil)
 			if errors.Is(err, api.ErrNotLive) || errors.Is(err, syscall.ECONNREFUSED) {
 				continue
 			}
@@ -78,6 +82,29 @@ func forward(members *atomic.Pointer[[]*client.Client], method string, toAll boo
 		}
 		return nil, api.ErrNotLive.With("no signer leads the group")
 	})
+}
+
+// leaderOf is nil if no member says that it leads.
+func leaderOf(ctx context.Context, members []*client.Client) *client.Client {
+	return firstOf(ctx, members, func(ctx context.Context, c *client.Client) (leads bool) {
+		return c.Call(ctx, "dev_leads", nil, &leads) == nil && leads
+	})
+}
+
+// awaitReplacement returns once a leader is silent and another member leads, or ctx ends.
+// One that still answers can say what became of a call, so it is waited for.
+func awaitReplacement(ctx context.Context, members []*client.Client, leader *client.Client) {
+	answers := func(ctx context.Context, c *client.Client) bool { return c.Call(ctx, "dev_leads", nil, nil) == nil }
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(askPeriod):
+		}
+		if now := leaderOf(ctx, members); now != nil && now != leader && firstOf(ctx, []*client.Client{leader}, answers) == nil {
+			return
+		}
+	}
 }
 
 // firstOf asks all members at once, and returns the first that says yes within askPeriod, or nil.
