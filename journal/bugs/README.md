@@ -701,6 +701,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B2123](B2123-barred-version-is-counted.md) | A cancelled payment in geth's pool was counted, behind a cancellation that nobody accepted | fixed |
 | [B2140](B2140-first-old-blocks-pass-for-new.md) | For 10 s, a signer's node that had restarted inside a cut still approved a dead branch | fixed |
 | [B3000](B3000-engine-is-restored-with-a-rivals-state.md) | An engine was restored to one block with a rival's state | fixed |
+| [B3020](B3020-put-waits-for-a-frozen-leader.md) | A devnet's put waited a minute for a leader that had frozen | fixed |
 | [B3040](B3040-viem-takes-its-nonce-from-the-pool.md) | viem took its nonce from the follower's geth, past the proxy's count | fixed |
 | [B3041](B3041-the-example-empties-its-pool.md) | The Ethereum example emptied its pool whenever its engine went back | fixed |
 | [B3060](B3060-absent-flag-deletes-an-archive.md) | One start without `--history all` deleted an archive's blocks | fixed |
