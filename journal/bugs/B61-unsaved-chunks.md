@@ -1,8 +1,6 @@
 # B61. On a slow disk 6 s of chunks were unsaved
 
-**Partly open.** With a slow disk, and a link or peers so thin that a block takes much of a second, a power cut can cost 2 s of downloads and one more block from each peer, which are fetched again. A faster disk or a wider link avoids it.
-
-Kind: data. Promise: 2: P10.
+**A limit.** The state's half is fixed. For blocks, a power cut can cost 2 s of downloads and one more block from each peer: see [the limits](../../docs/limits.md#unsaved-downloads).
 
 An answer of one block that has begun to arrive is never withdrawn. So where a block is a large part of a second's download and the disk is slow, a power cut can cost 2 s of downloads and one more block from each peer at work.
 On 1 Mbit/s with blocks of 90 KB that was 2.2 s in all with fsyncs of 200 ms, and 4.4 s with 700 ms (simulated). They are fetched again, and nothing that was reported as saved is lost. A disk that syncs in a few milliseconds, or a wider link, avoids it.
@@ -26,7 +24,7 @@ The snapshot has its chunks saved 200 ms after the first has come (`snapshot/sav
 Once blocks have waited 500 ms for the disk, the fetcher adds up the bytes that are unsaved and those that are asked for (`fetch/unsaved.go`). It withdraws the latest requests beyond 1.8 s' worth,
 at the pace of the last quarter second in which answers were awaited, and asks for no more until a commit has made room. Their peers are not blamed, if they also supply. After a second, which includes the wait for an earlier commit, downloads pause in any case.
 
-A checkpoint of the present store took up to eight syncs in a row. They now overlap, and it takes as long as two. That is the state's half of this bug; what is open is about blocks.
+A checkpoint of the present store took up to eight syncs in a row. They now overlap, and it takes as long as two. That is the state's half of this bug; the limit is about blocks.
 
 ## What no rule can do
 
@@ -79,13 +77,27 @@ With commits of 600 ms, which three fsyncs of 200 ms take, the rule in use leave
 A fifth attempt took the pace over 3 s, in case a short burst had misled the others, and held back requests only where two blocks fit the bound. On six seeds it left 3.0 to 3.7 s unsaved with commits of 1.4 s, and used 0.38 to 0.55 of the link.
 With commits of 600 ms it left 1.5 to 3.7 s, and used 0.72 to 0.78. Eight slow peers supplied 111 blocks of 400 in the time allowed, or 365 if it applied only while the downlink queued, which then bounded nothing. It was dropped.
 
+## Pinning the limit
+
+The bound of 2 s and one block from each peer had been tested for one size of block. Other sizes broke it (simulated, four peers, four seeds each). A peer's last block could be unsaved while its next was spared too.
+The fetcher now withdraws that second answer if there is no room for it. The peer has just supplied, so it cannot be starved. Small blocks are [B3063](B3063-unsaved-small-blocks.md).
+
+| Link, block, commit | Bound | Unsaved before | After | Share of the link before | After |
+|---|---|---|---|---|---|
+| 1 Mbit/s, 90 KB, 0.6 s | 4.9 s | 2.2 to 3.7 s | 2.2 to 3.7 s | 0.82 to 0.93 | 0.85 to 0.92 |
+| 1 Mbit/s, 200 KB, 1.4 s | 8.6 s | 4.9 to 6.6 s | 4.9 to 6.6 s | 0.72 to 0.92 | 0.66 to 0.77 |
+| 1 Mbit/s, 200 KB, 8 s | 8.6 s | 6.6 to 11.5 s | 6.6 s | 0.25 to 0.34 | 0.23 to 0.30 |
+| 4 Mbit/s, 300 KB, 1.4 s | 4.5 s | 4.3 to 4.9 s | 3.1 to 3.7 s | 0.55 to 0.62 | 0.47 to 0.53 |
+
+Nothing changes while blocks wait under 500 ms for the disk.
+
 ## Tests
 
 `TestBugAtMostTwoSecondsOfChunksAreUnsaved`, which showed it, now measures 0.8 to 1.2 s (four runs, on a disk in memory). It takes half a minute, so it is marked long. It also passes the genesis to the state, which that now needs; its limit is the same.
 `TestBugAtMostTwoSecondsOfBlocksAreUnsavedThoughAPeerHasJustSlowedDown` now measures 1.8 s. `TestAtMostTwoSecondsOfAWideLinkAreUnsavedHoweverSlowTheDisk` measures 1.2 to 1.6 s, with fsyncs of up to 4 s.
 `TestAPauseWithdrawsTheBlocksThatASlowedPeerHasYetToSend`, `TestPeersAreNotBlamedForWhatASlowDiskWithdraws`, `TestPausesDoNotKeepASlowPeerFromEverFinishingAnAnswer`, `TestTheTimeThatABlockWaitedForAnEarlierCommitCountsAsUnsaved`.
 
-`TestBugAtMostTwoSecondsOfAThinLinkAreUnsavedThoughSeveralPeersShareIt` shows what is open, and is expected to fail. `TestAtMostOneMoreBlockFromEachPeerIsUnsavedOnAThinLink` bounds it, and must pass.
+`TestAtMostOneMoreBlockFromEachPeerIsUnsavedOnAThinLink` pins the limit, for three sizes of block and commits of 0.6 to 8 s, and fails without that rule. It took the place of an expected failure, which asked for 2 s alone in its first case.
 
 ## Cost
 

@@ -85,20 +85,35 @@ func TestAtMostTwoSecondsOfAWideLinkAreUnsavedHoweverSlowTheDisk(t *testing.T) {
 	}
 }
 
-// Each of four peers is sending one block, which is over a third of what may be unsaved.
-func TestBugAtMostTwoSecondsOfAThinLinkAreUnsavedThoughSeveralPeersShareIt(t *testing.T) {
-	testmark.KnownBug(t, "B61")
-	if _, unsaved := catchUp(t, 1, 125e3, 90*kb, 350, 0); unsaved > 2 {
-		t.Fail()
+// wantUnsavedWithin fails unless at most two seconds of a link are unsaved, and so many bytes from each of the four peers.
+func wantUnsavedWithin(t *testing.T, bytesPerSecond float64, blockBytes, slowDisk, eachPeer int) {
+	for seed := range testmark.Seeds(4) {
+		if _, unsaved := catchUp(t, 1+seed, bytesPerSecond, blockBytes, slowDisk, 0); unsaved > 2+4*float64(eachPeer)/bytesPerSecond {
+			t.Errorf("with blocks of %d bytes, %.1f s were unsaved", blockBytes, unsaved)
+		}
 	}
 }
 
-// This bounds what the test above shows: two seconds of the link, and one block from each peer.
+// This pins the limit in docs/limits.md.
 func TestAtMostOneMoreBlockFromEachPeerIsUnsavedOnAThinLink(t *testing.T) {
-	for seed := range testmark.Seeds(4) {
-		if _, unsaved := catchUp(t, 1+seed, 125e3, 90*kb, 350, 0); unsaved > 2+4*90*kb/125e3 {
-			t.Fail()
-		}
+	testmark.Slow(t)
+	for _, slowDisk := range []int{150, 350, 2000} {
+		wantUnsavedWithin(t, 125e3, 90*kb, slowDisk, 90*kb)
+		wantUnsavedWithin(t, 125e3, 200*kb, slowDisk, 200*kb)
+		wantUnsavedWithin(t, 500e3, 300*kb, slowDisk, 300*kb)
+	}
+}
+
+// A peer is asked for at least 64 KiB at once.
+func TestBugAtMostOneMoreSmallBlockFromEachPeerIsUnsavedOnAThinLink(t *testing.T) {
+	testmark.KnownBug(t, "B3063")
+	wantUnsavedWithin(t, 125e3, 10*kb, 350, 10*kb)
+}
+
+func TestAtMost64KiBOfSmallBlocksFromEachPeerAreUnsavedOnAThinLink(t *testing.T) {
+	testmark.Slow(t)
+	for _, slowDisk := range []int{150, 350, 2000} {
+		wantUnsavedWithin(t, 125e3, 10*kb, slowDisk, 64*kb)
 	}
 }
 

@@ -69,11 +69,39 @@ func (f *Fetcher) boundUnsaved(now time.Time) {
 		case r.bytes <= room:
 			room -= r.bytes
 		default:
-			r.excuse(now)
-			f.cancel(r)
-			f.pausedAt = unsaved
+			f.withdraw(r, now, unsaved)
 		}
 	}
+	f.boundSecondAnswers(now, unsaved, now.Add(-wait))
+}
+
+// boundSecondAnswers lets each peer exceed the worth by one of the least answers, and not by two: the last one,
+// which is still unsaved, and the next. A peer whose request it withdraws has just supplied, so none is starved.
+func (f *Fetcher) boundSecondAnswers(now time.Time, unsaved int, unsavedSince time.Time) {
+	hasUnsaved := func(s *supplier) bool { return !s.suppliedAt.Before(unsavedSince) }
+	room := f.pace.worth(unsavedWorth) - unsaved
+	for _, s := range f.suppliers {
+		if hasUnsaved(s) {
+			room += s.leastSupplied
+		}
+	}
+	for _, r := range f.requests {
+		if !r.bringsBlocks() || !r.mustFinish() || r.answered || !hasUnsaved(r.supplier) {
+			continue
+		}
+		if r.bytes <= room {
+			room -= r.bytes
+		} else {
+			f.withdraw(r, now, unsaved)
+		}
+	}
+}
+
+// withdraw cancels a request, and pauses downloads until fewer bytes are unsaved than now.
+func (f *Fetcher) withdraw(r *request, now time.Time, unsaved int) {
+	r.excuse(now)
+	f.cancel(r)
+	f.pausedAt = unsaved
 }
 
 // excuse spares the peer of a request that is being withdrawn, if an earlier one stays for it to be judged by.
