@@ -14,13 +14,14 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // Defaults for the fields of Config that are left zero.
 const (
 	DefaultListen      = "/ip4/0.0.0.0/udp/7340/quic-v1"
-	DefaultHistory     = 43_200           // a day of blocks
-	DefaultScanTime    = time.Duration(0) // no limit
+	DefaultHistory     = blockstore.DefaultHistory // a day of blocks
+	DefaultScanTime    = time.Duration(0)          // no limit
 	DefaultMaxHeadAge  = time.Minute
 	DefaultMemoryBytes = 1 << 30
 )

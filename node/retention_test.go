@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -75,10 +76,54 @@ func TestStateHistoryOutlastsAStartWithoutTheSetting(t *testing.T) {
 	}
 }
 
+func TestStateHistoryOutlastsTheLossOfAllThatRecordedIt(t *testing.T) {
+	cfg := outsideConfig(t)
+	c := newOutsideChain(t, run(t, outsideConfig(t)))
+	cfg.Bootstrap = c.source.Addresses()[:1]
+	first := cfg
+	first.StateHistory = 5
+	n := run(t, first)
+	c.growTo(12)
+	c.finalize(10)
+	isFinal := func() bool { return n.Status().Finalized.Height == 10 }
+	await(t, "finality", isFinal)
+	must(t, n.Close())
+	for _, name := range []string{BlocksDir, "blocks.record0", "blocks.record1"} {
+		must(t, os.RemoveAll(filepath.Join(cfg.DataDir, name)))
+	}
+	n = run(t, cfg)
+	await(t, "finality", isFinal)
+	await(t, "a proof", func() bool {
+		c.growTo(int(c.source.head().Height) + 1)
+		return n.Status().State == api.Live
+	})
+	if _, _, err := n.Get(api.AtHeight(5), []byte("key5")); err != nil {
+		t.Fatal("it says:", err)
+	}
+}
+
+func TestAnotherDirectorysHeadRecordPrunesNothingMore(t *testing.T) {
+	usual, short := outsideConfig(t), outsideConfig(t)
+	short.History = 3
+	for _, cfg := range []Config{usual, short} {
+		c := newOutsideChain(t, run(t, cfg))
+		c.growTo(12)
+		c.finalize(10)
+		c.source.Close()
+	}
+	for _, name := range []string{"blocks.record0", "blocks.record1"} {
+		must(t, os.Rename(filepath.Join(short.DataDir, name), filepath.Join(usual.DataDir, name)))
+	}
+	if _, err := run(t, usual).Block(api.AtHeight(2)); err != nil {
+		t.Fatal("it says:", err)
+	}
+}
+
 func TestOnlyALowerSettingThatIsGivenDeletesAndTheLogSaysHowMuch(t *testing.T) {
 	const top, final = 1_000_000, 999_000
 	dir := func(from uint64, history, stateHistory *uint64, oldest uint64) holdings {
-		return holdings{blockstore.Progress{Applied: final, Kept: blockstore.Retention{From: from}, History: history, StateHistory: stateHistory}, top, top, oldest}
+		return holdings{blockstore.Progress{Applied: final, Checked: chain.Ref{Height: top}, Kept: blockstore.Retention{From: from}, History: history, StateHistory: stateHistory},
+			top + 3000, top, oldest} // the store knows its top only by the page
 	}
 	none, all := new(uint64(0)), new(uint64(AllHistory))
 	stalled := dir(900_000, nil, none, 900_000)
@@ -102,6 +147,8 @@ func TestOnlyALowerSettingThatIsGivenDeletesAndTheLogSaysHowMuch(t *testing.T) {
 		"an archive that is told to prune":  {dir(0, all, none, final), Config{History: 10_000}, 10_000, 0, "blocks=990000 first=1 last=990000"},
 		"a release's, that is told to":      {dir(0, nil, none, final), Config{History: 1}, 1, 0, "blocks=998999 "},
 		"a state history that is shortened": {dir(0, all, new(uint64(70)), final-70), Config{StateHistory: 20}, 0, 20, "blocks=50 "},
+		"an import into a default one":      {dir(0, none, none, final), Config{}, DefaultHistory, 0, "blocks=956800 "},
+		"a state that is all that is left":  {holdings{stateHead: top, oldestState: top - 70}, Config{}, DefaultHistory, 70, "has lost its blocks"},
 		"an archive that was pruned once":   {dir(500, none, none, final), Config{History: AllHistory}, 0, 0, "lacks the blocks"},
 	} {
 		var log strings.Builder

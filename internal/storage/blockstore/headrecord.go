@@ -159,9 +159,9 @@ func (p *Progress) takeRecord(r *headRecord, highWater, halts bool) error {
 		p.Certificate = certificate
 	}
 	if p.History != nil || p.Applied == 0 { // blocks of an earlier version may be an archive's, whatever the record says
-		p.History = greater(p.History, r.History)
+		p.History = greater(p.History, r.History, DefaultHistory)
 	}
-	p.StateHistory = greater(p.StateHistory, r.StateHistory)
+	p.StateHistory = greater(p.StateHistory, r.StateHistory, 0)
 	if highWater {
 		p.HighWater = r.HighWater
 	}
@@ -178,8 +178,9 @@ func (p *Progress) takeRecord(r *headRecord, highWater, halts bool) error {
 	return errors.Join(err, conflictErr)
 }
 
-func greater(a, b *uint64) *uint64 {
-	if a == nil || b != nil && *b > *a {
+// greater picks the setting that keeps more. Nil is none, and zero stands for a default.
+func greater(a, b *uint64, byDefault uint64) *uint64 {
+	if a == nil || b != nil && cmp.Or(*b, byDefault) > cmp.Or(*a, byDefault) {
 		return b
 	}
 	return a

@@ -77,6 +77,9 @@ type Progress struct {
 	released releasedProgress // read, and never written
 }
 
+// DefaultHistory is the number of blocks that a node keeps while Progress.History is zero.
+const DefaultHistory = 43_200
+
 // NoteLost makes gaps of heights at which saved blocks are damaged or missing.
 func (p *Progress) NoteLost(heights Spans) {
 	for _, span := range heights {
