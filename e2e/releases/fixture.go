@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
@@ -22,11 +23,12 @@ import (
 const (
 	Stopped     = "d759740e-stopped"
 	Killed      = "d759740e-killed"
-	LastStopped = "3a3940b7-stopped"
-	LastKilled  = "3a3940b7-killed"
-	LastMoved   = "3a3940b7-moved"  // killed, on a chain whose heights count from 9,000,000
+	LastStopped = "28fb20fa-stopped"
 	Prerelease  = "f1f1ff0-stopped" // of which only the export can be read
 )
+
+// Released lists every fixture that must open whole. One that has moved was killed, on a chain whose heights count from 9,000,000.
+var Released = []string{Stopped, Killed, "3a3940b7-stopped", "3a3940b7-killed", "3a3940b7-moved", LastStopped, "28fb20fa-killed", "28fb20fa-moved"}
 
 //go:embed testdata/*.tar.zst
 var archives embed.FS
@@ -65,7 +67,7 @@ func Unpack(name string, fs vfs.FS, dir string) (*Fixture, error) {
 		return nil, err
 	}
 	f := &Fixture{Network: refchain.NewNetwork(1), Statuses: record.Statuses}
-	if name == LastMoved {
+	if strings.HasSuffix(name, "-moved") {
 		g := f.Genesis
 		f.Genesis = &chain.Genesis{ChainID: g.ChainID, Block0: g.Block0, Sequencers: g.Sequencers, FinalityKey: g.FinalityKey}
 		f.Genesis.Block0.Height = 9_000_000

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/ops/offline"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
@@ -50,6 +51,25 @@ func TestReleasedDirectoriesOpenWholeWithNoPeer(t *testing.T) {
 			blocks = u.withHeavyBlock(t, upTo(blocks, was.Finalized.Height))
 			check(t, n.SubmitBlock(t.Context(), blocks[len(blocks)-1]))
 			checkState(t, n, blocks, was.Finalized.Height)
+		})
+	}
+}
+
+// No release has recorded its --history.
+func TestAReleasedArchiveStaysOneWithoutTheSettingAndAPrunedNodeDoesNotBecomeOne(t *testing.T) {
+	for dir, history := range map[string]uint64{"archive": node.AllHistory, "pruned": 0} {
+		eachEnding(t, dir, func(t *testing.T, u unpacked) {
+			cfg := u.nodeConfig(dir)
+			cfg.History = 0
+			for range 2 {
+				n, err := node.Start(cfg)
+				check(t, err)
+				check(t, n.Close())
+				saved, _ := blockstore.CheckpointedProgress(vfs.Default, u.toolOptions(dir).BlocksDir)
+				if saved.History == nil || *saved.History != history {
+					t.Fatalf("it has recorded %+v", saved)
+				}
+			}
 		})
 	}
 }
@@ -142,7 +162,7 @@ func TestAReleasedSequencerBuildsADamagedDirAgain(t *testing.T) {
 }
 
 func TestEarlierExportsImport(t *testing.T) {
-	for _, name := range []string{Prerelease, Stopped, LastStopped} {
+	for _, name := range []string{Prerelease, Stopped, "3a3940b7-stopped", LastStopped} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := unpack(t, name)
@@ -171,7 +191,7 @@ func unpack(t *testing.T, name string) unpacked {
 }
 
 func eachEnding(t *testing.T, label string, test func(*testing.T, unpacked)) {
-	for _, name := range []string{Stopped, Killed, LastStopped, LastKilled, LastMoved} {
+	for _, name := range Released {
 		t.Run(label+"/"+name, func(t *testing.T) {
 			t.Parallel()
 			test(t, unpack(t, name))
