@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"reflect"
 	"strings"
 	"time"
@@ -78,7 +79,9 @@ func refuseRepeats(d *json.Decoder, text []byte) error {
 // withLine puts an error of package json in the file's own terms.
 func withLine(err error, text []byte) error {
 	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return fmt.Errorf("line %d: %w", lineAt(text, syntax.Offset), err)
+		return fmt.Errorf("line %d: %w", lineAt(text, syntax.Offset), textfile.NameStray(err, text[max(syntax.Offset-1, 0):]))
+	} else if errors.Is(err, io.ErrUnexpectedEOF) {
+		return errors.New("the file is cut short, or lacks its last }")
 	}
 	mistyped, ok := errors.AsType[*json.UnmarshalTypeError](err)
 	if !ok {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -147,8 +148,9 @@ func (s *sources) readFile() error {
 	}
 	if err := toml.Unmarshal(data, &s.file); err != nil {
 		if at, ok := errors.AsType[*toml.DecodeError](err); ok {
-			line, _ := at.Position()
-			return fmt.Errorf("%s:%d: %w", s.path, line, err)
+			line, column := at.Position()
+			text := bytes.Split(data, []byte("\n"))[line-1]
+			return fmt.Errorf("%s:%d: %w", s.path, line, textfile.NameStray(err, text[min(column-1, len(text)):]))
 		}
 		return fmt.Errorf("%s: %w", s.path, err)
 	}

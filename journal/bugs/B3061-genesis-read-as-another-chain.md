@@ -14,6 +14,9 @@ Package `json` reads an absent number as zero, lets a later name replace an earl
 
 Each is refused, with its line. Zero is a valid time, so a chain that was begun by such a file goes on with `"block0": {"time": 0}`, and the message says so. A value of the wrong type is described without Go's names.
 
+A second pass saved genesis, key and settings files in 63 other ways, as editors and people do. None was misread, but a no-break space or a curly quote was named by its first byte, as 'Â', in JSON and in TOML. The message now gives the character.
+The second client read a `time` in quotes as hex, and now refuses it, as the JavaScript verifier did. Both are handed a parsed object, so neither can see a name that was given twice.
+
 ## Tests
 
 `TestAGenesisFileThatCouldBeReadAsAnotherChainIsRefused`, `TestATimeOfZeroNamesTheChainThatAFileWithoutOneBegan` and `TestAFileOfTwoKeysIsRefused`.

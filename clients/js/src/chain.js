@@ -32,6 +32,7 @@ function parseHeader (raw) {
 // A Genesis holds a chain's keys, so it checks all that is signed.
 export class Genesis {
   constructor (json) {
+    check(Number.isSafeInteger(json.block0?.time), 'block0.time of the genesis is missing, or is not a whole number')
     this.chainId = BigInt(json.chainId)
     this.sequencers = json.sequencers.map(s => ({ fromHeight: BigInt(s.fromHeight), key: fromHex(s.publicKey) }))
     this.finalityKey = fromHex(json.finalityKey)

@@ -39,6 +39,13 @@ test('block 0 follows from the genesis', () => {
   assert.equal(toHex(genesis.block0.hash), vectors.block0.hash)
 })
 
+test('a genesis without the time of its first block is refused by both clients', async () => {
+  for (const block0 of [undefined, {}, { time: null }, { time: '5' }]) {
+    assert.throws(() => new Genesis({ ...vectors.genesis, block0 }), /block0/)
+    await assert.rejects(openChain({ ...vectors.genesis, block0 }), /block0/)
+  }
+})
+
 test('a moved chain begins at its first block', async () => {
   const { genesis: file, hash, nextHeader } = vectors.moved
   const next = fromHex(nextHeader)

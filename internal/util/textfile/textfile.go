@@ -3,8 +3,10 @@ package textfile
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"os"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -28,4 +30,13 @@ func Read(path string) ([]byte, error) {
 func Decode(saved []byte) ([]byte, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), saved)
 	return text, err
+}
+
+// NameStray corrects a parser's error at the start of some text. Parsers name only the first byte of
+// a character that is not ASCII, so they call a no-break space 'Â'.
+func NameStray(err error, rest []byte) error {
+	if stray, size := utf8.DecodeRune(rest); size > 1 {
+		return fmt.Errorf("the character %#U is not allowed here; if it looks like a space, a quote or a dash, type that again", stray)
+	}
+	return err
 }
