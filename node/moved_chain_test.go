@@ -70,9 +70,13 @@ func TestARuleIsNotGivenAMovedChainsFirstBlock(t *testing.T) {
 
 // movedChain runs the first node, an archive, of a chain that has moved here at a height with 200 keys. Of its 20 blocks 15 are final.
 func movedChain(t *testing.T, height uint64) (*outsideChain, Config) {
+	return movedChainOf(t, height, 200)
+}
+
+func movedChainOf(t *testing.T, height uint64, keyCount int) (*outsideChain, Config) {
 	var pairs strings.Builder
 	state := map[string][]byte{}
-	for i := range 200 {
+	for i := range keyCount {
 		key := fmt.Sprint("moved", i)
 		state[key] = []byte(strings.Repeat(fmt.Sprint("value", i, " "), 50))
 		fmt.Fprintf(&pairs, "{\"key\": \"%#x\", \"value\": \"%#x\"}\n", key, state[key])

@@ -198,6 +198,8 @@ func (v *View) hold(at Selector) (*chain.Header, error) {
 		h, err := v.withState(p, at)
 		if err == nil {
 			err = p.checkJudged(h)
+		} else if errors.Is(err, ErrPruned) && v.state.Cramped() { // so any hold has been ended
+			err = fmt.Errorf("%w, and the node has too little disk left to hold an older one for a scan or a copy", err)
 		}
 		if err != nil {
 			return nil, err
