@@ -65,13 +65,11 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 ## Not yet settled
 
+Those that could have lost data or answered wrongly [have been tried](fates.md#sightings-that-were-settled-later). By reading, the rest cost only time.
+
 - Some alarms of [the last checks of every promise](last-check.md) were put down to load or to the rig only by inference.
 - `group.TestAParcelIsRepairedWithoutTCPAtAGivenRate` failed once under the race detector, beside nine other jobs on two cores. It was not traced. By reading, a starved member repairs no parcel in time, and rightly gets its blocks by TCP.
-- By reading, a wrapper of a watcher's node that submits twice, and passes on one refusal, has a published certificate destroyed. `WatcherNode` forbids that ([B1962](bugs/B1962-published-certificate-is-destroyed.md)).
 - A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. A reading of `Close` found no cause. It waits without a limit for the disk, and for Raft's goroutines, of which one could hang if a write failed during `Close` itself. A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
-- After two power cuts and damage amid a snapshot, a moved chain's node twice went live and gave no full scan equal to an archive's within 10 s, on saturated cores. That rig did not tell a refusal from a mismatch. Later runs did, and saw only refusals and then equal states.
-- A moved chain's node reported head 0 while it repaired its state. By reading, any node that starts without a usable state does, and refuses queries. The manual says so only of a node's first state.
-- With under 1 GiB of disk free, a hold of `tessel_getStateChunk` ends, as documented, but the error blames finality and not the disk. By reading, `snapshot save` then fails, and a signer's copy moves on with finality. Neither was run.
 - In one catch-up amid a stall of 1.8 million blocks, a node of 32 MiB slowed from 4,200 blocks a second to 400.
 - Go's race detector can crash under `synctest` ([B1623](bugs/B1623-race-detector-crashes.md)). Only the tests that use `testmark.OnFakeClock` guard against that.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Two dials that cross are the likely cause, but it did not show in 92 more runs.
@@ -81,7 +79,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 - Not run since the fixes: worlds 9018 and 610018.
 - [B160](bugs/B160-stolen-turns.md) names a way in which turns may find blocks only by chance. Attempts to show it have failed.
 - A conflict of certificates once halted only the cut-off node that had approved the lower one, in one run of four. By reading, that is [B1572](bugs/B1572-conflict-reaches-only-neighbours.md)'s rule: a halted node spreads a conflict only if a peer brought it the lower certificate. It was not run again.
-- A node that had missed a rotation was still `live` 30 fast blocks after block N. By reading, it reports `old-genesis` only once its head has aged. Nobody asked its doctor in that run.
 - Three nodes once [stayed at block 45](runbooks-under-faults.md#the-nodes-that-stayed-at-block-45). Peers that have pruned the next block give the same status, but that run's data is gone.
 
 ## Older sightings of broken promises
