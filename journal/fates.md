@@ -245,7 +245,7 @@ These were on [the list of what is not settled](open.md#not-yet-settled) at `28f
 | What | Fate |
 |---|---|
 | After two power cuts and damage amid a snapshot, a moved chain's node gave no full scan equal to an archive's | Not reproduced. A node fetched 20,000 keys, and lost power twice amid that and once when live, each time with three flipped bits in its state. On three seeds, every scan was refused or had exactly the right keys and values, and the last was whole (`TestAMovedChainsNodeRefusesOrScansRightlyAfterPowerCutsAndDamageAmidItsSnapshot`) |
-| A moved chain's node reported head 0 while it repaired its state | Allowed: P1's head is a block that is "root-checked", and the node has no state. It is `syncing`, keeps its certificate, and refuses every read, scan and block of the head (`TestAMovedChainsNodeThatHasLostItsStateReportsHead0AndAnswersNothingFromIt`). The manual now says so |
+| A moved chain's node reported head 0 while it repaired its state | Allowed: the head is a block that is "root-checked", and the node has no state. It is `syncing`, keeps its certificate, and refuses every read, scan and block of the head (`TestAMovedChainsNodeThatHasLostItsStateReportsHead0AndAnswersNothingFromIt`). The manual now says so |
 | With under 1 GiB of disk free a hold ends, and the error blames finality | [B3065](bugs/B3065-ended-hold-blames-finality.md). A scan and the saving of a state file both fail whole. A signer's copy was not run on such a disk: it uses no hold, and `TestAStateIsFetchedWhileTheNodePrunesPastItsFirstChunk` has it move on with finality |
 | A wrapper that submits twice has a published certificate destroyed | Gone with the code that destroyed certificates ([B1962](bugs/B1962-published-certificate-is-destroyed.md)) |
 | A node that had missed a rotation was still `live` 30 blocks later | [B3083](bugs/B3083-missed-rotation-reports-health.md) |

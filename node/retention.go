@@ -85,7 +85,11 @@ func (h holdings) stateHistory() uint64 {
 // tellLoss says how much a lower setting, or the usual one after an import, will delete, and that a higher one brings nothing back.
 func (h holdings) tellLoss(log *slog.Logger, now stages.Config) {
 	below := func(height, count uint64) uint64 { return height - min(height, count) }
-	keptFrom := min(below(h.head()+1, now.History), below(h.final(), now.StateHistory))
+	head, final := max(h.head(), h.stateHead), h.final()
+	if len(h.Final) > 0 { // after an import, the state is ahead of the record of it
+		final = max(final, min(head, h.Final[0].Last))
+	}
+	keptFrom := min(below(head+1, now.History), below(final, now.StateHistory))
 	if now.History > 0 && h.top > 0 && keptFrom > h.first() {
 		log.Warn("this directory has more blocks than its --history keeps, so old ones will be deleted, but for the node's slice",
 			"history", now.History, "blocks", keptFrom-h.first(), "first", h.first(), "last", keptFrom-1)

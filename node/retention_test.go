@@ -128,6 +128,8 @@ func TestOnlyALowerSettingThatIsGivenDeletesAndTheLogSaysHowMuch(t *testing.T) {
 	none, all := new(uint64(0)), new(uint64(AllHistory))
 	stalled := dir(900_000, nil, none, 900_000)
 	stalled.Applied = 900_000
+	imported := dir(0, none, none, final)
+	imported.Applied, imported.Checked, imported.Final = 800_000, chain.Ref{}, []blockstore.Run{{Last: final}}
 	young := holdings{blockstore.Progress{Applied: 50, StateHistory: none}, 60, 60, 50}
 	for name, c := range map[string]struct {
 		has                   holdings
@@ -147,7 +149,7 @@ func TestOnlyALowerSettingThatIsGivenDeletesAndTheLogSaysHowMuch(t *testing.T) {
 		"an archive that is told to prune":  {dir(0, all, none, final), Config{History: 10_000}, 10_000, 0, "blocks=990000 first=1 last=990000"},
 		"a release's, that is told to":      {dir(0, nil, none, final), Config{History: 1}, 1, 0, "blocks=998999 "},
 		"a state history that is shortened": {dir(0, all, new(uint64(70)), final-70), Config{StateHistory: 20}, 0, 20, "blocks=50 "},
-		"an import into a default one":      {dir(0, none, none, final), Config{}, DefaultHistory, 0, "blocks=956800 "},
+		"an import into a default one":      {imported, Config{}, DefaultHistory, 0, "blocks=956800 "},
 		"a state that is all that is left":  {holdings{stateHead: top, oldestState: top - 70}, Config{}, DefaultHistory, 70, "has lost its blocks"},
 		"an archive that was pruned once":   {dir(500, none, none, final), Config{History: AllHistory}, 0, 0, "lacks the blocks"},
 	} {

@@ -22,12 +22,17 @@ func fooled(t *testing.T, final uint64, rotations ...uint64) (*node, *block) {
 	n.stop()
 	n.rotateAt(rotations...)
 	n.sound = func(b *block) bool { return b.Header.Height <= final }
+	n.signAgain(tip)
+	return n, tip
+}
+
+// signAgain gives the node's peer the signatures that the node's genesis asks for.
+func (n *node) signAgain(tip *block) {
 	for _, b := range tip.after(0) {
 		if n.config.Genesis.VerifyHeader(b.Header) != nil {
 			b.Block = &chain.Block{Header: b.Header.Fields.Sign(refchain.NewNetwork(2).SequencerKey), Body: b.Body, Diff: b.Diff}
 		}
 	}
-	return n, tip
 }
 
 // servedHeaders counts the heights whose headers a client can read, and fails the test if a client or a peer is given a void signature.
@@ -153,4 +158,40 @@ func TestANodeThatGetsNoSignatureForItsFinalBlockNamesTheGenesis(t *testing.T) {
 	n, _ := fooled(t, 20, 10)
 	n.mustBoot()
 	n.wantWaiting("check --genesis")
+}
+
+func TestVoidSignaturesAreFetchedAgainHoweverTheNodeStands(t *testing.T) {
+	for name, prepare := range map[string]func(*node, *block){
+		"it has pruned those blocks": func(n *node, tip *block) {
+			n.config.History = 3
+			n.restartWith(chain.Ref{})
+			n.announce(tip)
+			n.certify(tip.at(28))
+		},
+		"it has yet to apply them": func(n *node, tip *block) {
+			n.withheld[tip.at(12).ref()] = true
+			n.certify(tip.at(28))
+			clear(n.withheld)
+		},
+		"its checkpoint is one of them": func(n *node, tip *block) {
+			n.announce(tip)
+			n.restartWith(tip.at(20).ref())
+			n.serve()
+		},
+	} {
+		for _, lost := range [][]string{nil, {"state"}} {
+			t.Run(fmt.Sprint(name, lost), func(t *testing.T) {
+				w := newWorld()
+				n, tip := start(t, w, stages.Config{AllowStaleStart: true}), w.grow(w.genesis, 30)
+				prepare(n, tip)
+				flush(n)
+				n.rotateAt(10)
+				n.signAgain(tip)
+				n.cutPowerAndLose(lost...)
+				n.mustBoot()
+				n.servedHeaders(tip)
+				n.wantEverySignature(tip)
+			})
+		}
+	}
 }

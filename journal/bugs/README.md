@@ -67,7 +67,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B58](B58-repairs-of-the-state.md) | Repairs of the state discarded what was sound | fixed |
 | [B59](B59-repairs-of-blocks.md) | Repairs of the blocks discarded what was sound | fixed |
 | [B60](B60-tail-not-synced.md) | A loss in the newest log after a power cut was not reported | fixed |
-| [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | partly open |
+| [B61](B61-unsaved-chunks.md) | On a slow disk 6 s of chunks were unsaved | a limit |
 | [B62](B62-refusal-on-headers-alone.md) | Headers alone kept a node refusing queries | fixed |
 | [B63](B63-resuming-refused.md) | `changes` refused to resume where it should | fixed |
 | [B64](B64-tools.md) | Two tools gave the wrong verdict, and a node skipped without asking | fixed |
@@ -707,6 +707,9 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3060](B3060-absent-flag-deletes-an-archive.md) | One start without `--history all` deleted an archive's blocks | fixed |
 | [B3061](B3061-genesis-read-as-another-chain.md) | A hand-edited genesis file could start another chain | fixed |
 | [B3062](B3062-resigned-final-header.md) | A final header that a stolen key signed again cost a node its directory | fixed |
+| [B3063](B3063-unsaved-small-blocks.md) | With small blocks, a slow disk leaves more than one from each peer unsaved | open |
+| [B3064](B3064-retention-after-losses.md) | A start without the settings could still delete more than before | fixed |
+| [B3065](B3065-ended-hold-blames-finality.md) | A scan that a full disk had ended blamed finality | fixed |
 | [B3080](B3080-hung-disk-lets-the-refusal-lapse.md) | With a hung disk a node turned ready again, and answered from 550 blocks back | fixed |
 | [B3081](B3081-doctor-finds-nothing-on-an-unready-node.md) | `doctor` said that nothing was wrong with a node that was not ready | fixed |
 | [B3082](B3082-hung-loop-stays-ready.md) | A node whose event loop hung went on saying that it was ready | fixed |
