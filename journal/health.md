@@ -36,4 +36,5 @@ The only evidence that crosses a rotation is a certificate, so the connection mu
 - **Keeping such peers unmuted** would give a stranger signature checks without end.
 - **A fixed number of places for them** could be filled by the thief. They are instead the first to lose an inbound slot, and lose an outbound one after 10 s if there are others to dial.
 - **A muted peer does not count as heard** for a signer's `isolated` and `settling`, since no rival's header could come through it.
-- **A wrong guess:** that muting on a bad signature was enough. Late nodes that stand still send none. They used to hang up, and now kept all the slots of the signer's node, so that the one other updated node got no block (`core.TestTheBlocksOfANewKeyReachTheOneUpdatedNodeThoughSlotsAreFull`). A node therefore also mutes peers whose keys lack the one that signed its head.
+- **A wrong guess:** that muting on a bad signature was enough. Late nodes that stand still send none. They used to hang up, and now kept all the slots of the signer's node, so that the one other updated node got no block (`core.TestTheBlocksOfANewKeyReachTheOneUpdatedNodeThoughSlotsAreFull`). The first cure had a node also mute peers whose keys lack the one that signed its head. That missed lists of which neither continues the other, and a signer then took a pin that had muted it for one that heard it (`sequencer.TestALoneSignerLosesNoBlockThatItsPinRefusesUntilItIsUpdated`).
+  Now whoever mutes says so, and the other does the same. The notice is the old `Goodbye`, so a node of `28fb20fa` hangs up as it always did.

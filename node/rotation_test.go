@@ -36,7 +36,9 @@ func TestANodeThatMissedAKeyRotationSaysSoBansNobodyAndRecovers(t *testing.T) {
 		if len(r.Bans) > 0 {
 			t.Fatalf("it banned its honest peer: %+v", r.Bans)
 		}
-		return slices.ContainsFunc(r.Findings, func(f api.Finding) bool { return f.Code == "old-genesis" && strings.Contains(f.Summary, "cannot verify") })
+		return slices.ContainsFunc(r.Findings, func(f api.Finding) bool {
+			return f.Code == "old-genesis" && strings.Contains(f.Summary, "cannot verify")
+		})
 	})
 
 	outdated.Close()

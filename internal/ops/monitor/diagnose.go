@@ -181,7 +181,7 @@ func oldGenesis(e evidence) *api.Finding {
 	}
 	severity, summary := api.Warning, fmt.Sprintf("The genesis file may be out of date: %d of the nodes met list other sequencer keys", max(p.Suspects, p.Differing))
 	if p.Suspects > 0 {
-		summary += ", and have sent blocks that this node cannot verify"
+		summary += ", and one side cannot verify the other's blocks"
 	}
 	if block := e.Chain.UnseenCertified; p.Suspects > 0 && block != (chain.Ref{}) {
 		severity, summary = api.Problem, summary+fmt.Sprintf(". The finality key has certified block %s, for which it has no header that its keys accept", block)

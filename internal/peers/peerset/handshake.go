@@ -110,9 +110,6 @@ func (h *handshake) onHello(now time.Time, c *conn, m *wire.Hello) (answered boo
 	}
 	c.OtherKeys = m.Keys != h.cfg.Keys && m.Keys != chain.Hash{}
 	c.EarlierKeys = slices.Contains(h.cfg.EarlierKeys, m.Keys)
-	if i := slices.Index(h.cfg.EarlierKeys, m.Keys); i >= 0 && i < len(h.cfg.Rotations) {
-		c.missed = h.cfg.Rotations[i]
-	}
 	if !c.OtherKeys {
 		h.judge.suspects.Clear(c.ID)
 	}

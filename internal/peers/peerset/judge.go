@@ -69,10 +69,11 @@ func (j *judge) badSignature(p *machine.Peer, reason string) {
 		j.lied(p, reason)
 		return
 	}
-	j.suspects.Add(j.env.Now(), p.ID, p.EarlierKeys)
-	if c := connOf(p); c != nil {
-		j.mute(c)
+	// A signer must learn that it is not heard. A peer that does not know muting takes this for a parting.
+	if c := connOf(p); c != nil && !c.Muted {
+		j.env.Send(p, &wire.Goodbye{Reason: wire.ByeOtherKeys})
 	}
+	j.mute(p)
 }
 
 func (j *judge) lied(p *machine.Peer, reason string) {

@@ -3,6 +3,7 @@ package peerset
 import (
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -11,8 +12,9 @@ const mutedStay = 10 * time.Second
 
 // mute is for a peer that lists other sequencer keys, once one of the two cannot verify the other's blocks.
 // One has missed a rotation, or the peer lies.
-func (j *judge) mute(c *conn) {
-	if !c.Muted {
+func (j *judge) mute(p *machine.Peer) {
+	j.suspects.Add(j.env.Now(), p.ID, p.EarlierKeys)
+	if c := connOf(p); c != nil && !c.Muted {
 		c.Muted, c.mutedAt = true, j.env.Now()
 		j.counters.OtherKeys++
 	}
@@ -35,14 +37,11 @@ func (s *Set) hearMuted(c *conn, m wire.Message) {
 	}
 }
 
-// reviewMuted mutes the peers that cannot verify this node's head, and so hear it no more. It frees the outbound slots
-// of muted peers, protected ones too, if there is anyone else to dial. An inbound one goes when a newcomer needs its slot.
+// reviewMuted frees the outbound slots of muted peers, protected ones too, if there is
+// anyone else to dial. An inbound one goes when a newcomer needs its slot.
 func (s *Set) reviewMuted(now time.Time) {
-	for _, c := range s.table.that(func(c *conn) bool { return c.OtherKeys }) {
-		if c.missed > 0 && s.tip.height >= c.missed {
-			s.judge.mute(c)
-		}
-		overstayed := c.Muted && now.Sub(c.mutedAt) >= mutedStay
+	for _, c := range s.table.that(func(c *conn) bool { return c.Muted }) {
+		overstayed := now.Sub(c.mutedAt) >= mutedStay
 		// Defence: a muted peer keeps no slot that another could have.
 		if overstayed && c.Outbound && !s.pins.has(c.ID) && s.table.canReplace() {
 			s.table.drop(c, wire.ByeOtherKeys)

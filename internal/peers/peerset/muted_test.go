@@ -82,3 +82,25 @@ func TestAStepOfTheWallClockShowsInTheReadingsOfPeersClocks(t *testing.T) {
 		t.Errorf("it is ahead by %v, and by %v once it is mended", before, after)
 	}
 }
+
+func TestMutingIsToldOnceAndReturned(t *testing.T) {
+	r, _ := settled(t)
+	crowd := r.crowd(3, 3, near)
+	muted, muting, sameKeys := crowd[0], crowd[1], crowd[2]
+	r.callWithKeys(muted, chain.Hash{9})
+	r.callWithKeys(muting, chain.Hash{9})
+	r.callWithKeys(sameKeys, chain.Hash{})
+	for range 2 {
+		r.BadSignature(muted.peer, "sent a bad signature")
+	}
+	for _, x := range crowd[1:] {
+		r.Received(x.peer, &wire.Goodbye{Reason: wire.ByeOtherKeys})
+	}
+	r.run(time.Second)
+	if told := sent[*wire.Goodbye](muted); len(told) != 1 || !r.has(muted) {
+		t.Errorf("the muted peer was told %v", told)
+	}
+	if !r.has(muting) || !muting.peer.Muted || len(sent[*wire.Goodbye](muting)) > 0 || r.has(sameKeys) {
+		t.Errorf("the one that muted stays: %t; the one with the same keys: %t", r.has(muting), r.has(sameKeys))
+	}
+}

@@ -247,6 +247,10 @@ func (s *Set) handle(c *conn, m wire.Message) {
 	case *wire.Introduction:
 		s.puncher.onIntroduction(now, c, m)
 	case *wire.Goodbye:
+		if m.Reason == wire.ByeOtherKeys && c.OtherKeys && c.phase != awaitHello { // it has muted this node, and closes if it means more
+			s.judge.mute(c.Peer)
+			return
+		}
 		if m.Reason == wire.ByeFull && c.holds(wire.ForRandom) {
 			s.random.crowdedOut(now)
 		}

@@ -27,8 +27,8 @@ type Status struct {
 	Searching    bool          // the tip is stale, and better peers are being sought
 	LastFailure  string        // why the latest dial or hello failed
 	LastDrop     Drop          // the latest peer that was dropped for what it cost
-	// Suspects counts the peers with other sequencer keys that have sent what this
-	// node cannot verify, lately or since it last accepted a new block. Those that list
+	// Suspects counts the peers with other sequencer keys that have been muted,
+	// lately or since it last accepted a new block. Those that list
 	// only the first of this node's keys are left out.
 	Suspects int
 	// Differing counts the present peers that list such keys, whatever they have sent, and DifferingDialled those that this node chose.

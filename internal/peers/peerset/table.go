@@ -30,7 +30,6 @@ type conn struct {
 
 	clock   clockReading // from its hello
 	mutedAt time.Time    // the judge's; see mute
-	missed  uint64       // the height of the first rotation that its hello's keys lack, if they are earlier ones
 
 	// The table's.
 	phase      phase
