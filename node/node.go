@@ -247,6 +247,7 @@ func (n *Node) startPolicies(policies core.Config) (err error) {
 	self := n.network.Self()
 	policies.Peers.Self, policies.Peers.ListenPort = self.ID, self.At.Port()
 	policies.Stages.Slice = stages.SliceFor(self.ID)
+	policies.Stages.ReaderCall = func(f func()) { go n.network.Call(f) } // the reader may hold a lock that a turn takes
 	policies.Passed = n.passed
 	if adjust := seams.Of(&n.cfg).Policies; adjust != nil {
 		adjust(&policies, n.network)

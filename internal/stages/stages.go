@@ -90,9 +90,13 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
 	live := liveness.Config{MaxHeadAge: cmp.Or(config.MaxHeadAge, time.Minute), MaxFinalAge: time.Duration(config.Genesis.MaxFinalAge), AllowStaleStart: config.AllowStaleStart}
 	shared := &stage.Shared{Genesis: config.Genesis, Rule: config.Rule, Store: store, State: st, Loop: s.loop}
+	var wake func()
+	if config.ReaderCall != nil {
+		wake = func() { config.ReaderCall(s.loop.React) }
+	}
 	shared.Open(plan.Progress, cmp.Or(config.MemoryBytes, 64<<20),
 		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, Unfinal: config.UnfinalHeaders, MemoryBytes: config.HeaderBytes},
-		view.Config{Freshness: live, Timeout: config.ReaderTimeout, StateHistory: config.StateHistory, ScanTime: config.ScanTime})
+		view.Config{Freshness: live, Timeout: config.ReaderTimeout, Wake: wake, StateHistory: config.StateHistory, ScanTime: config.ScanTime})
 	s.genesis, s.tree, s.head, s.saver, s.view = shared.Tree.Root().Header, shared.Tree, shared.Head, shared.Saver, shared.View
 
 	// A stage calls only those that it is given, which were made before it.

@@ -78,6 +78,9 @@ type Config struct {
 	// ReaderTimeout starts the timer until which a View's reader may wait for the
 	// end of a short reorg. It must be nil if they read on the policies' goroutine.
 	ReaderTimeout func() <-chan time.Time
+	// ReaderCall has a function run soon as a turn of the policies, for a reader that has met damage and waits for a patch.
+	// Without it the stages learn of that damage at the next message from a peer.
+	ReaderCall func(func())
 }
 
 // ScrubBytesPerSecond is the usual Config.ScrubBytesPerSecond. It reads a day of

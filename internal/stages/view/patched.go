@@ -23,13 +23,16 @@ func (v *View) patched(read func() error) error {
 
 // awaitPatch reports whether there has been one since so many.
 func (v *View) awaitPatch(damage error, patches uint64, deadline *<-chan time.Time) bool {
-	v.damage.Store(&damage) // for the stages, at the next message from any peer
+	v.damage.Store(&damage)
 	defer v.awaitingPatch.Add(-1)
 	if v.awaitingPatch.Add(1) > maxAwaitingPatch || v.config.Timeout == nil {
 		return false
 	}
 	if *deadline == nil {
 		*deadline = v.config.Timeout()
+	}
+	if v.config.Wake != nil {
+		v.config.Wake()
 	}
 	for {
 		p := v.latest.Load()

@@ -63,6 +63,8 @@ type Config struct {
 	// Timeout starts the timer until which a reader may wait for the next picture. If
 	// it is nil, none waits.
 	Timeout func() <-chan time.Time
+	// Wake, unless nil, has the stages take a turn. Only a reader that may wait calls it.
+	Wake func()
 	// Check applies the rules that need no state, on any goroutine.
 	Check func(*chain.Block) error
 }
