@@ -36,6 +36,9 @@ One sector of buckets was zeroed. The lag is behind the other node. Old and new 
 
 `tessel db check` then called each state sound. A block pays two tests of a nil pointer for each node that it visits, and each event two more turns of a lock; that was not measured.
 
+Single runs of other cases refused nothing either. The worst lag was 13 ms with 30 sectors of buckets and peers of `28fb20fa`, 63 ms with 10 sectors and blocks of 512 KiB every 200 ms, and 57 ms with 30 sectors of values.
+Most of those sectors held only garbage. A value that nobody has read is not patched, so `db check` still found damage 20 s after values were zeroed, and none after 75 s.
+
 ## Wrong guesses
 
 - **That a reorg needs only what peers have.** With 40 bad sectors in 400 kB of state, a simulated reorg of 20 blocks took over 3 s and ended only by finality. The lost values were of the losing branch, and the requests for them kept the others from the peers.
