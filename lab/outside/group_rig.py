@@ -133,7 +133,7 @@ class Machine:
         tls.set_alpn_protocols([f"tessel-group/{format}/calls/{hexed(self.group.net.signer.genesis.hash)}" for format in (2, 1)])
         with contextlib.suppress(OSError), tls.wrap_socket(socket.create_connection((self.ip, GROUP_PORT), 10)) as s:
             s.sendall(b'{"Op": "report"}\n')
-            return b"Report" in s.recv(4096)
+            return bool(s.recv(4096))  # even an error shows that the key was let in
 
 
 class Group:
