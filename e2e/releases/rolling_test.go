@@ -65,7 +65,7 @@ func TestANetworkUpgradesNodeByNodeUnderLoad(t *testing.T) {
 
 func TestANetworkOfTheLastReleaseUpgradesInAnyOrderAndCanGoBack(t *testing.T) {
 	testmark.Slow(t)
-	old, next := released(t, "3a3940b7"), current(t)
+	old, next := released(t, "28fb20fa"), current(t)
 	w := newNetwork(t)
 	archive := w.add("archive", old, "--history", "all")
 	pin := w.add("pin", old, "--bootstrap", w.address(archive))
