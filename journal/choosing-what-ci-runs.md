@@ -11,12 +11,14 @@ Only what the scripts and the outside check use is written by hand, in `lanes.go
 **Imports alone do not get near three minutes.** The node imports every policy, and nearly all that is dear runs the node. A change to the relay can affect 2,339 of 6,351 jobs, for about 32,000 core-seconds: over two hours of four cores.
 So it always runs the linters and the tests of the changed packages. It ranks the rest by cost, times three for each step from the change and for the race detector, takes them while they fit, and prints what it has left out.
 
-One run each, on four cores of a machine with a load of 50 to 180, after adding a function to the file:
+One run each, on four cores of a machine with a load of 17 to 220, after adding a function to the file:
 
 | Change to | Took | CPU seconds | Of those, builds | Jobs run | Affected, but left out |
 |---|---|---|---|---|---|
 | `relay/window.go`, with a cache that was partly cold | 3 min 11 s | 650 | 296 | 535 | 1,804 |
 | `stages/liveness/rule.go` | 1 min 57 s | 382 | 172 | 694 | 2,945 |
+| `sync/fetch/plan.go` | 2 min 33 s | 400 | 126 | 227 | 1,874 |
+| `peers/peerset/set.go` | 2 min 19 s | 379 | 135 | 404 | 2,077 |
 
 What is left out includes nearly all of the outside check, `e2e`, `lab/steady` and the swarms. **So it is a first check, and no stand-in for a whole run.**
 A change to `internal/stages` itself, `internal/core` or `statedb` takes longer, since their own tests cost 700 to 1,100 CPU seconds. So does the first run with an empty cache.

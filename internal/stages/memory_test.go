@@ -219,16 +219,22 @@ func TestAStartWithLessMemoryInAStallOfFinalityKeepsOnlyTheHeadersThatFit(t *tes
 
 func TestTheHeadersOfLongRivalChainsFitTheirBudget(t *testing.T) {
 	testmark.Long(t)
-	wantRivalsToFit(t, 3, 5000)
+	wantRivalsToFit(t, 3, 5000, 8)
 }
 
 func TestBugTheHeadersOfManyRivalsInOnePageFitTheirBudget(t *testing.T) {
 	testmark.KnownBug(t, "B931")
-	wantRivalsToFit(t, 80, 500)
+	wantRivalsToFit(t, 80, 500, 8)
+}
+
+// This bounds what the test above shows, which is 22 MiB.
+func TestTheHeadersOfManyRivalsInOnePageTakeAtMost26MiB(t *testing.T) {
+	testmark.Long(t)
+	wantRivalsToFit(t, 80, 500, 26)
 }
 
 // wantRivalsToFit has the limits of the smallest node. What the stages hold is what dropping them frees.
-func wantRivalsToFit(t *testing.T, branches uint64, length int) {
+func wantRivalsToFit(t *testing.T, branches uint64, length int, mostMiB float64) {
 	const budget = 8 << 20
 	n := newBare(t, stages.Config{HeaderBytes: budget})
 	genesis := n.Head()
@@ -248,7 +254,7 @@ func wantRivalsToFit(t *testing.T, branches uint64, length int) {
 	held := liveHeapMiB()
 	runtime.KeepAlive(n)
 	held -= liveHeapMiB()
-	if t.Logf("%.1f MiB", held); held < 1 || held > budget>>20 {
+	if t.Logf("%.1f MiB", held); held < 1 || held > mostMiB {
 		t.Fail()
 	}
 }

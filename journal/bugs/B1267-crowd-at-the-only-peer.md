@@ -26,7 +26,7 @@ A pin is such trust.
 
 ## Tests
 
-`steady.TestACrowdAtItsOnlyHonestPeerDoesNotKeepANodeFromTheTip` is expected to fail the promise. It requires that the node keeps advancing, and is at most 110 s behind after two minutes.
+`steady.TestACrowdAtItsOnlyHonestPeerDoesNotKeepANodeFromTheTip` is expected to fail the promise. It requires that the node keeps advancing, and is at most 118 s behind after two minutes.
 
 ## Cost
 

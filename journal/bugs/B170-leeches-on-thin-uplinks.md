@@ -50,7 +50,7 @@ A traced node had 15 requests open that brought next to nothing, and trailed by 
 ## Tests
 
 `relay.TestAThinPublisherLeavesRoomForThePeersThatFetch` has the rule for publishers. The tests of the others, and `watching-leeches`, were deleted with the modes.
-`steady.TestNodesReachTheTipAndStayThereAmongLeeches` may fail, within [a bound](../bounds-on-open-stalls.md). Simulated, with the worst lag in the last minute:
+`steady.TestNodesReachTheTipAndStayThereAmongLeeches` may fail, within [a bound](../bounds-on-open-stalls.md), which one draw in 31 misses by far: its nodes refused for 78% of the last minute. Simulated, with the worst lag in the last minute:
 
 | Scenario | Before | Now, on seeds that were not tuned on |
 |---|---|---|

@@ -53,7 +53,7 @@ func TestBugLiarsWithinASiteDoNotKeepItBehind(t *testing.T) {
 			run := simulateAny(t, s.Plan(1+seed))
 			verdict := steady.End(run)
 			t.Log(verdict)
-			shortfall{meanLag: 4, worstLag: 30, refusing: 15}.bound(t, run, verdict)
+			shortfall{meanLag: 3.5, worstLag: 30, refusing: 15}.bound(t, run, verdict)
 			meanLag += verdict.MeanLag() / seeds
 			missed = errors.Join(missed, report.New(run, s).Err())
 		}

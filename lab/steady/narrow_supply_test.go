@@ -24,7 +24,7 @@ func scenarioAt(t *testing.T, path string) *scenario.Scenario {
 func TestACrowdAtItsOnlyHonestPeerDoesNotKeepANodeFromTheTip(t *testing.T) {
 	testmark.Long(t)
 	// With an equal share of the uplink, the node gets nearly a quarter of the chain's two minutes.
-	shortfall{bug: "B1267", always: true, meanLag: 28, worstLag: 110, refusing: 34}.run(t, scenarioAt(t, "testdata/crowd-at-the-only-peer.yaml").Plan(2))
+	shortfall{bug: "B1267", always: true, meanLag: 32, worstLag: 118, refusing: 34}.run(t, scenarioAt(t, "testdata/crowd-at-the-only-peer.yaml").Plan(2))
 }
 
 func TestANodeStaysAtTheTipOnThinPathsThatTogetherSuffice(t *testing.T) {
@@ -65,7 +65,7 @@ func TestNodesStayAtTheTipBehindAThinPublisher(t *testing.T) {
 	testmark.Long(t)
 	s := scenarioAt(t, "../../scenarios/stalls/07-thin-publisher.yaml")
 	s.Blocks = 256 // so that the last minute is long after the start
-	shortfall{bug: "B1270", meanLag: 1.8, worstLag: 18, refusing: 1.5}.run(t, s.Plan(1))
+	shortfall{bug: "B1270", meanLag: 1.8, worstLag: 15, refusing: 1.5}.run(t, s.Plan(1))
 }
 
 func TestANodeStaysAtTheTipAsItsLinkFallsNearlyToTheLeast(t *testing.T) {

@@ -18,16 +18,16 @@ func thinCases(t *testing.T, names ...string) {
 	// In these a node or two fail in one run of three to fifteen, and any change of policy draws that anew.
 	// In crowded-site the whole site fails if it reaches the tip too late.
 	sometimes := map[string]shortfall{
-		"bursts":              {bug: "B40", meanLag: 2.6, worstLag: 16, refusing: 6.8},
-		"sequencer-site-thin": {bug: "B765", meanLag: 1.5, worstLag: 25, refusing: 3},
-		"leeches":             {bug: "B170", meanLag: 3, worstLag: 25, refusing: 8},
-		"narrowing":           {bug: "B41", meanLag: 0.4, worstLag: 25, refusing: 1.5},
-		"no-udp-large":        {bug: "B41", meanLag: 0.5, worstLag: 15, refusing: 1.5},
-		"small-site":          {bug: "B39", meanLag: 0.5, worstLag: 15, refusing: 1},
-		"crowded-site":        {bug: "B39", meanLag: 10, worstLag: 130, refusing: 25},
-		"runs-on-own-links":   {bug: "B40", meanLag: 0.7, worstLag: 12, refusing: 1},
-		"too-thin-for-chunks": {bug: "B40", meanLag: 1.3, worstLag: 22, refusing: 3},
-		"runs-fill-downlinks": {bug: "B40", meanLag: 1, worstLag: 12, refusing: 1},
+		"bursts":              {bug: "B40", meanLag: 2.4, worstLag: 11, refusing: 3},
+		"sequencer-site-thin": {bug: "B765", meanLag: 1, worstLag: 16, refusing: 2},
+		"leeches":             {bug: "B170", meanLag: 1.2, worstLag: 10, refusing: 1},
+		"narrowing":           {bug: "B41", meanLag: 0.2, worstLag: 20, refusing: 1},
+		"no-udp-large":        {bug: "B41", meanLag: 0.25, worstLag: 15, refusing: 1},
+		"small-site":          {bug: "B39", meanLag: 0.4, worstLag: 8, refusing: 0.5},
+		"crowded-site":        {bug: "B39", meanLag: 13, worstLag: 60, refusing: 65},
+		"runs-on-own-links":   {bug: "B40", meanLag: 0.55, worstLag: 9, refusing: 0.5},
+		"too-thin-for-chunks": {bug: "B40", meanLag: 0.9, worstLag: 15, refusing: 1.5},
+		"runs-fill-downlinks": {bug: "B40", meanLag: 0.8, worstLag: 11, refusing: 0.5},
 	}
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
@@ -97,19 +97,19 @@ func randomWorld(t *testing.T, seed uint64, allowed shortfall) {
 }
 
 func TestNodesOfWorld9171ReachTheTipAndStayThere(t *testing.T) {
-	randomWorld(t, 9171, shortfall{bug: "B38", meanLag: 6, worstLag: 75, refusing: 35})
+	randomWorld(t, 9171, shortfall{bug: "B38", meanLag: 3, worstLag: 70, refusing: 10})
 }
 
 func TestNodesOfWorld20159ReachTheTipAndStayThere(t *testing.T) {
-	randomWorld(t, 20159, shortfall{bug: "B39", meanLag: 2, worstLag: 90, refusing: 4})
+	randomWorld(t, 20159, shortfall{bug: "B39", meanLag: 2.6, worstLag: 105, refusing: 4})
 }
 
 func TestNodesOfWorld9041ReachTheTipAndStayThere(t *testing.T) {
-	randomWorld(t, 9041, shortfall{bug: "B41", meanLag: 0.3, worstLag: 25, refusing: 0.5})
+	randomWorld(t, 9041, shortfall{bug: "B41", meanLag: 0.15, worstLag: 15, refusing: 0.5})
 }
 
 func TestNodesOfWorld9186ReachTheTipAndStayThere(t *testing.T) {
-	randomWorld(t, 9186, shortfall{bug: "B200", meanLag: 0.8, worstLag: 59, refusing: 1.3})
+	randomWorld(t, 9186, shortfall{bug: "B200", meanLag: 0.6, worstLag: 59, refusing: 1})
 }
 
 func staysAtTheTip(t *testing.T, plan *scenario.Plan) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/scenario"
@@ -54,7 +55,7 @@ func TestANodeWithOnePeerOnASlowDownlinkStaysAtTheTip(t *testing.T) {
 
 // The link needs 42 s for the large block.
 func TestBugUpkeepKeepsANodeOnASlowDownlinkAmongManyPeersFromALargeBlock(t *testing.T) {
-	onlyTheSlowNodeStalls(t, amongManyPeers(t).Plan(1))
+	onlyTheSlowNodeStalls(t, amongManyPeers(t).Plan(1), shortfall{meanLag: 17, worstLag: 400, refusing: 5})
 }
 
 // amongManyPeers is that scenario with some of its text replaced.
@@ -117,21 +118,45 @@ func TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials(t *testing.T) {
 }
 
 // The same with the large block, of which it then asks for too many copies.
+// It is behind in half of all draws, and by minutes in one of six. So the bound is on how many of eight those are.
 func TestItsOwnDialsDoNotKeepANodeOnASlowDownlinkFromEveryPeer(t *testing.T) {
-	onlyTheSlowNodeStalls(t, amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "blocks: 200", "blocks: 900").Plan(1))
+	testmark.Long(t)
+	s := amongManyPeers(t, "64kbit", "24kbit", "count: 20", "count: 4", "blocks: 200", "blocks: 900")
+	var behind, stuck int
+	t.Run("within its bound", func(t *testing.T) {
+		for take := range uint64(8) {
+			verdict := takeJudgedAtTheEnd(t, s.Plan(1), take)
+			if t.Log(verdict); verdict.Failures() > 1 {
+				t.Error("it holds back another node")
+			}
+			behind += verdict.Failures()
+			if verdict[0].Most > time.Minute {
+				stuck++
+			}
+		}
+		if stuck > 5 {
+			t.Errorf("it was over a minute behind in %d draws", stuck)
+		}
+	})
+	t.Run("at the tip", func(t *testing.T) {
+		testmark.KnownBug(t, "B380")
+		if behind > 0 {
+			t.Errorf("it was behind in %d draws", behind)
+		}
+	})
 }
 
 // The link has 1.6 times the chain's rate.
 func TestBugUpkeepLeavesANodeOnASlowDownlinkTooLittleToCatchUp(t *testing.T) {
-	onlyTheSlowNodeStalls(t, amongManyPeers(t, "64kbit", "128kbit", "blocks: 1000, bytes: 200", "blocks: 1000, bytes: 20000").Plan(1))
+	onlyTheSlowNodeStalls(t, amongManyPeers(t, "64kbit", "128kbit", "blocks: 1000, bytes: 200", "blocks: 1000, bytes: 20000").Plan(1), shortfall{meanLag: 17, worstLag: 380, refusing: 5})
 }
 
-// onlyTheSlowNodeStalls expects the slow node to be behind, and requires that it holds back no other, and breaks no other promise.
-func onlyTheSlowNodeStalls(t *testing.T, plan *scenario.Plan) {
+// onlyTheSlowNodeStalls expects the slow node to be behind by at most so much, and requires that it holds back no other, and breaks no other promise.
+func onlyTheSlowNodeStalls(t *testing.T, plan *scenario.Plan, most shortfall) {
 	testmark.Long(t)
 	var verdict steady.Verdict
 	t.Run("alone", func(t *testing.T) {
-		if verdict = judgedAtTheEnd(t, plan); verdict.Failures() > 1 {
+		if verdict = judgedAtTheEnd(t, plan); verdict.Failures() > 1 || !most.allows(verdict) {
 			t.Error(verdict)
 		}
 	})
@@ -146,7 +171,14 @@ func onlyTheSlowNodeStalls(t *testing.T, plan *scenario.Plan) {
 // judgedAtTheEnd runs a plan in which nodes may be late, and nothing worse may happen.
 func judgedAtTheEnd(t *testing.T, plan *scenario.Plan) steady.Verdict {
 	t.Helper()
-	run, err := sim.Run(t.Context(), plan, sim.Options{})
+	return takeJudgedAtTheEnd(t, plan, 0)
+}
+
+func takeJudgedAtTheEnd(t *testing.T, plan *scenario.Plan, take uint64) steady.Verdict {
+	t.Helper()
+	var options sim.Options
+	options.Network.Take = take
+	run, err := sim.Run(t.Context(), plan, options)
 	if err != nil {
 		t.Fatal(err)
 	}

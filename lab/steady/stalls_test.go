@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/steady"
@@ -27,18 +28,18 @@ func TestNodesStayAtTheTipInWorldsThatOnceStalled(t *testing.T) {
 	onceStalled(t, map[string]shortfall{
 		"01-site-inbound":         {},
 		"02-runs-on-thin-uplinks": {},
-		"03-run-on-own-downlink":  {bug: "B40", meanLag: 1, worstLag: 12, refusing: 1.5},
-		"04-no-udp":               {bug: "B41", meanLag: 0.8, worstLag: 60, refusing: 2},
-		"05-squeezed-uplink":      {bug: "B782", always: true, meanLag: 0.4, worstLag: 20, refusing: 1.5},
+		"03-run-on-own-downlink":  {bug: "B40", meanLag: 0.6, worstLag: 10, refusing: 0.5},
+		"04-no-udp":               {bug: "B41", meanLag: 0.25, worstLag: 10, refusing: 0.5},
+		"05-squeezed-uplink":      {bug: "B782", always: true, meanLag: 0.2, worstLag: 17, refusing: 1.5},
 	})
 }
 
 func TestNodesStayAtTheTipInMoreWorldsThatOnceStalled(t *testing.T) {
 	onceStalled(t, map[string]shortfall{
-		"06-false-site":          {bug: "B38", meanLag: 0.8, worstLag: 20, refusing: 2},
+		"06-false-site":          {bug: "B38", meanLag: 0.3, worstLag: 12, refusing: 1},
 		"08-clump-refusal":       {},
-		"09-unfair-run":          {meanLag: 1.5, worstLag: 18, refusing: 10}, // its links allow no lag under 6 s
-		"10-site-outbound":       {bug: "B765", meanLag: 1.5, worstLag: 25, refusing: 3},
+		"09-unfair-run":          {meanLag: 1.2, worstLag: 18, refusing: 8.5}, // its links allow no lag under 6 s
+		"10-site-outbound":       {bug: "B765", meanLag: 1.2, worstLag: 18, refusing: 2},
 		"11-pull-storm-over-tcp": {},
 	})
 }
@@ -80,15 +81,22 @@ func TestANetworkGoesLiveBehindAThinPublisherOfTinyBlocks(t *testing.T) {
 	})
 }
 
-// sendsAFullBlockOnce leaves a publisher with an uplink no time to send its block of 8 Mbit twice.
-func sendsAFullBlockOnce(t *testing.T, uplink scenario.Rate) {
+// oneFullBlock has a publisher with an uplink send a block of 8 Mbit.
+func oneFullBlock(t *testing.T, uplink scenario.Rate) (*record.Run, steady.Verdict) {
 	t.Helper()
 	s := scenarioAt(t, "../../scenarios/stalls/one-full-block.yaml")
 	s.Nodes[0].Links[0].Up = uplink
 	run := simulateAny(t, s.Plan(1))
+	return run, steady.Judge(run, run.From, run.End)
+}
+
+// sendsAFullBlockOnce leaves that publisher no time to send its block twice.
+func sendsAFullBlockOnce(t *testing.T, uplink scenario.Rate) {
+	t.Helper()
+	run, verdict := oneFullBlock(t, uplink)
 	onlyStalls(t, run)
 	once := time.Second * time.Duration(8*scenario.Mbit) / time.Duration(uplink)
-	if verdict := steady.Judge(run, run.From, run.End); verdict[0].Most > 2*once {
+	if verdict[0].Most > 2*once {
 		t.Errorf("%v; one copy takes %v", verdict, once)
 	}
 }
@@ -101,4 +109,10 @@ func TestAThinPublisherSendsAFullBlockOnce(t *testing.T) {
 func TestAVeryThinPublisherSendsAFullBlockOnce(t *testing.T) {
 	testmark.KnownBug(t, "B1880")
 	sendsAFullBlockOnce(t, 350*scenario.Kbit)
+}
+
+func TestAVeryThinPublisherSendsAFullBlockWithinItsBound(t *testing.T) {
+	testmark.Long(t)
+	run, verdict := oneFullBlock(t, 350*scenario.Kbit)
+	shortfall{meanLag: 25, worstLag: 75, refusing: 58}.bound(t, run, verdict)
 }

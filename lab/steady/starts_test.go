@@ -36,5 +36,5 @@ func TestNodesWithoutUDPGoLiveOnDownlinksThatTheChainNearlyFills(t *testing.T) {
 	}
 	s := world.Plan.Scenario
 	s.Scale(50)
-	shortfall{bug: "B1323", meanLag: 2.5, worstLag: 90, refusing: 8}.run(t, s.Plan(6100002))
+	shortfall{bug: "B1323", meanLag: 1.2, worstLag: 60, refusing: 6}.run(t, s.Plan(6100002))
 }

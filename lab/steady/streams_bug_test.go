@@ -31,19 +31,19 @@ func thin(t *testing.T, name string) *scenario.Plan {
 func TestBugNodesWithoutUDPStayAtTheTipWhenTheirDownlinksNarrow(t *testing.T) {
 	testmark.Long(t)
 	t.Parallel()
-	shortfall{bug: "B41", meanLag: 0.4, worstLag: 12, refusing: 1}.run(t, thin(t, "no-udp-downlink"))
+	shortfall{bug: "B41", meanLag: 0.2, worstLag: 9, refusing: 0.5}.run(t, thin(t, "no-udp-downlink"))
 }
 
 // Reports and acknowledgements for the chain would take about half of what is left.
 func TestBugNodesStayAtTheTipWhileTheirUplinksAreSqueezed(t *testing.T) {
 	testmark.Long(t)
 	t.Parallel()
-	shortfall{bug: "B782", always: true, meanLag: 0.4, worstLag: 25, refusing: 2}.run(t, thin(t, "squeezed"))
+	shortfall{bug: "B782", always: true, meanLag: 0.25, worstLag: 21, refusing: 1.5}.run(t, thin(t, "squeezed"))
 }
 
 // A few far streams cannot carry a run.
 func TestBugNodesWithoutUDPStayAtTheTipInRunsOfLargeBlocks(t *testing.T) {
 	testmark.Long(t)
 	t.Parallel()
-	shortfall{bug: "B41", meanLag: 1.2, worstLag: 16.4, refusing: 5}.run(t, thin(t, "no-udp-runs"))
+	shortfall{bug: "B41", meanLag: 0.6, worstLag: 14, refusing: 2.5}.run(t, thin(t, "no-udp-runs"))
 }
