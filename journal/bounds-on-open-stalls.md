@@ -47,6 +47,7 @@ A bound is about 1.3 to 2 times the largest draw, and more where a rare draw lay
 
 **The three in bold were widened, because the unchanged program missed them:** `crowd-at-the-only-peer` in 16 of 34 draws, `crowded-site` in 4 of 9, and world 20159 in 2 of 11. They had been set from a lucky draw or two.
 `crowded-site` either passes or is still catching up, and a node of world 20159 may lack its first block for the whole run. So those two bounds catch only what is worse than that.
+A few commits later, the draw of `crowded-site` that CI runs had turned from the first kind to the second, with 7.8, 21.0 and 56.6. It passes only by the wider bound. That is within the spread above, and was not traced.
 
 - **`leeches` collapsed in one draw of 31,** and in the others was under 0.8, 2.8 and 0. No useful bound allows that draw, so about one sound change in 30 will meet [B170](bugs/B170-leeches-on-thin-uplinks.md) there.
 - **So did `sequencer-site-thin`, in one of 16 further draws,** with 1.9, 12.5 and 8.8, which is beyond its former bound too. That was the one miss when the new bounds were tried on a later commit, in about three draws of each case.
