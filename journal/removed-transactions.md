@@ -35,12 +35,15 @@ The example's three signers ran in one process, and a node, a stock geth 1.17.10
 
 | Case | `28fb20fa` | Now |
 |---|---|---|
-| A cancellation by another route, and at once a reorg of 67 | the payment was made, 3 of 3 | the cancellation held, 2 of 2 |
-| A reorg of 80, and `kill -9` of `tessel-engine` | the payment was lost, 3 of 3 | it was back, 1 of 1 |
-| The same, and the leader stops 100 ms after the reorg | | it was back, 1 of 1 |
-| A cancellation, a reorg of 90, and a restart | not reproduced in one try | it held, 1 of 1 |
-| A reorg of 72 with 2,500 payments | | all were back in their old order, 1 of 1, after 1.6 s |
-| A handover amid 120 payments | | all had receipts, 1 of 1 |
+| A cancellation by another route, and at once a reorg of 67 | the payment was made, 3 of 3 | the cancellation held, 5 of 5 |
+| A reorg of 80, and `kill -9` of `tessel-engine` | the payment was lost, 3 of 3 | it was back, 3 of 3 |
+| The same, and the leader stops 100 ms after the reorg | | it was back, 2 of 2 |
+| A cancellation, a reorg of 90, and a restart | not reproduced in one try | it held, 2 of 2 |
+| A reorg of 72 with 2,500 payments | | all were back in their old order, 2 of 2, after 1.3 and 1.6 s |
+| A handover amid 120 payments | | all had receipts, 3 of 3 |
+
+Two storms of 100 s had 20 senders, who never sent a transaction again once they had its hash. Together they had 31 reorgs of up to 80 blocks, 23 handovers, 5 kills of `tessel-engine` and 2 ends of the leader.
+All 28,761 accepted payments had receipts, and the payee had just their sum. A hash took 8 to 9 ms at the median, and 1.1 to 1.3 s at the 99th percentile.
 
 The example's engines are in memory, so no signer was killed and started again. `requeue_test.go` opens a `Requeue` again from its file, over a real engine.
 

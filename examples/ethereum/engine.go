@@ -170,7 +170,8 @@ func (e *engine) rewind(number, committed uint64) error {
 	}
 	// The beacon calls every 32nd block final, and those up to it are soon frozen. Only SetHead takes them back.
 	err := errors.Join(e.chain.SetHead(number), e.backend.TxPool().Sync())
-	e.backend.TxPool().Add(uncommitted, true) // it may refuse any, as it may drop any
+	e.chain.SetFinalized(e.chain.Genesis().Header()) // since SetHead may have left none
+	e.backend.TxPool().Add(uncommitted, true)        // it may refuse any, as it may drop any
 	return err
 }
 
