@@ -60,7 +60,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) | About 46,000 addresses in hundreds of subnets can keep every new inbound peer out. | partly open | P55 |
 | [B1760](bugs/B1760-siege-passes-the-memory-bound.md) | With the least `--memory`, on many starved cores, hostile peers and callers together can take a node a few MiB past its bound. | partly open | P50 |
 | [B1769](bugs/B1769-no-state-at-height-0.md) | A chain cannot begin with a state at height 0, or above height 2^52. Such a genesis is refused with the reason, so begin at height 1. | open | The contract's "any height" |
-| [B3085](bugs/B3085-three-folded-branches-pass-their-bound.md) | While a node whose finality has stalled changes between three long branches, it briefly holds about a quarter more headers than its tests allow. | open | none; the bound is the tests' own |
 
 <!-- end of generated text -->
 

@@ -17,15 +17,18 @@ import (
 
 const (
 	trunkWindow, trunkUnfinal = 16, 20
-	// trunkMemory is the tree's limit and the pages that are in use. It leaves out the last header of each page, which trunkTotal counts too.
+	// trunkMemory is the tree's limit and the pages that are in use. It leaves out the last header of each page,
+	// and the pages that await a commit (window.Slack). trunkTotal counts those too.
 	trunkMemory = trunkUnfinal + 5*trunkWindow
 	trunkTotal  = 152
 )
 
-func isFoldable(block chain.Ref) bool { return block.Height%(trunkWindow/2) != 0 }
+func (n *node) isFoldable(block chain.Ref) bool {
+	return block.Height%(trunkWindow/2) != 0 && !n.PageAwaitsCommit(block.Height)
+}
 
 func (n *node) watchTrunkMemory() {
-	n.watchMemoryOf(trunkMemory, isFoldable)
+	n.watchMemoryOf(trunkMemory, n.isFoldable)
 	n.watchMemory(trunkTotal)
 }
 
@@ -430,7 +433,7 @@ func TestAWholeRivalIsFoundAmongMoreFragmentsThanAreRemembered(t *testing.T) {
 	rival := n.heavyChild(tip)
 	n.submitBlocks(fragments[16:]...)
 	n.pass(time.Second)
-	n.wantInMemory(trunkMemory, isFoldable)
+	n.wantInMemory(trunkMemory, n.isFoldable)
 	n.wantInMemory(trunkTotal, func(chain.Ref) bool { return true })
 	n.submitBlocks(rival)
 	n.submitBlocks(fragments[:16]...)

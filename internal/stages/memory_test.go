@@ -29,9 +29,8 @@ func (n *node) inMemory(blocks []*block) (count int) {
 func (n *node) watchMemory(most int) { n.watchMemoryOf(most, func(chain.Ref) bool { return true }) }
 
 func (n *node) watchMemoryOf(most int, counts func(chain.Ref) bool) {
-	events := 0
 	n.Listen(stages.Listener{Changed: func() {
-		if events++; events%32 == 0 { // counting takes time
+		if n.TreeLen() >= most { // counting takes time
 			n.wantInMemory(most, counts)
 		}
 	}})
@@ -41,7 +40,7 @@ func (n *node) wantInMemory(most int, counts func(chain.Ref) bool) {
 	n.t.Helper()
 	held := 0
 	for ref := range n.world.blocks {
-		if counts(ref) && n.Header(ref) != nil {
+		if n.Header(ref) != nil && counts(ref) {
 			held++
 		}
 	}

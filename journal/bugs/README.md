@@ -715,7 +715,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3082](B3082-hung-loop-stays-ready.md) | A node whose event loop hung went on saying that it was ready | fixed |
 | [B3083](B3083-missed-rotation-reports-health.md) | A node that missed a rotation followed the old key's holder, and reported health | fixed |
 | [B3084](B3084-wrong-clock-makes-a-fleet-stale.md) | One wrong clock at the signer made every node stale, and `doctor` blamed the wrong thing | fixed |
-| [B3085](B3085-three-folded-branches-pass-their-bound.md) | Three branches of a folded chain pass the bound on headers in memory | open |
+| [B3085](B3085-three-folded-branches-pass-their-bound.md) | Three branches of a folded chain pass the bound on headers in memory | fixed |
 | [B3120](B3120-bad-sector-takes-a-node-off-the-tip.md) | One bad sector takes a running node off the tip | fixed |
 
 <!-- end of generated text -->

@@ -152,6 +152,9 @@ func (a *Applier) Step() {
 		a.payloads.TrimCache()
 		a.noteLeft(head, listedFrom)
 	}
+	if a.side.branch == nil { // nothing is left of the last job that rests on its path
+		a.tree.Pin(0, 0)
+	}
 	final := a.saver.FinalRun().Last
 	if a.head.Finalize(final) {
 		a.history.NoteApplied(a.head.Final().Height)

@@ -160,7 +160,7 @@ func (s *Stage) needWorkingSet() {
 	}
 }
 
-// noteFilling keeps a page in the working set for a moment, as the next header is likely to be in it too.
+// noteFilling keeps a page in the working set for a moment, or until another is read, as the next header is likely to be in it too.
 // One with more branches than the tree has room for would otherwise be read again for each.
 func (s *Stage) noteFilling(height uint64) {
 	if !s.tree.HasFolds() {
@@ -195,6 +195,9 @@ func (s *Stage) isSaved(height uint64) bool {
 }
 
 func (s *Stage) unfold(first, last uint64, p page) {
+	if !s.tree.Folded(s.filling) { // the work has moved on to another page
+		s.filling = 0
+	}
 	maps.Copy(s.headless, p.headless)
 	s.tree.Unfold(last, func() {
 		for _, e := range slices.Backward(p.entries) {
