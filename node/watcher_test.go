@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -71,7 +70,7 @@ func TestACertificateThatIsRefusedForItsKeyDoesNotBindTheWatcher(t *testing.T) {
 	block := prove(t, n).Ref()
 	mistaken := watcherIn(dir)
 	mistaken.Key = keys.SequencerKey
-	if err := mistaken.Certify(t.Context(), n, block); err == nil || !strings.Contains(err.Error(), chain.ErrMismatch.Error()) {
+	if err := mistaken.Certify(t.Context(), n, block); !errors.Is(err, chain.ErrMismatch) || errors.Is(err, api.ErrRejected) {
 		t.Fatalf("the wrong key got %v", err)
 	}
 	must(t, watcherIn(dir).Certify(t.Context(), n, block))

@@ -100,9 +100,16 @@ func (w *Watcher) refused(block chain.Ref, err error) error {
 
 func unfinished(block chain.Ref, state string, cause error) error {
 	if errors.Is(cause, api.ErrRejected) {
-		cause = errors.New(cause.Error()) // or it would pass for a call that changed nothing
+		cause = lateRefusal{cause}
 	}
 	return fmt.Errorf("%w: %w", api.ErrOutcomeUnknown.With("block %s %s, so certify it again", block, state), cause)
+}
+
+// lateRefusal matches all that its cause does but api.ErrRejected, by which it would pass for a call that changed nothing.
+type lateRefusal struct{ error }
+
+func (r lateRefusal) Is(target error) bool {
+	return !errors.Is(target, api.ErrRejected) && errors.Is(r.error, target)
 }
 
 // Finalize signs without asking any node or signer, so that the block exists and descends from Last is the caller's
