@@ -85,7 +85,7 @@ func (n *Node) ifCertifiable(ctx context.Context, block, previous chain.Ref, the
 		}
 		lasting := before.Mode == stages.Halted
 		if obstacle == nil {
-			obstacle = n.checkOnChain(block, previous) // it may read the disk, which no turn may do
+			obstacle = n.checkOnChain(block, previous, before.Finalized.Height) // it may read the disk, which no turn may do
 			lasting = block.Height <= before.Finalized.Height || !before.Heaviest.Beats(before.Head)
 		}
 		if obstacle == nil {
@@ -133,8 +133,10 @@ func (n *Node) checkCaughtUp() error {
 	return nil
 }
 
+var errRivalIsFinal = errors.New("and that is final")
+
 // checkOnChain fails unless the head's chain has both blocks. Previous may be zero, or from before the chain's first block.
-func (n *Node) checkOnChain(block, previous chain.Ref) error {
+func (n *Node) checkOnChain(block, previous chain.Ref, finalized uint64) error {
 	onChain := func(block chain.Ref) error {
 		h, err := reading(n, func(view *stages.View) (*chain.Header, error) {
 			return view.Header(stages.Selector{Height: &block.Height})
@@ -142,7 +144,9 @@ func (n *Node) checkOnChain(block, previous chain.Ref) error {
 		if err != nil {
 			return fmt.Errorf("the node cannot read its block at height %d: %w", block.Height, err)
 		}
-		if h.Ref() != block {
+		if h.Ref() != block && block.Height <= finalized {
+			return fmt.Errorf("the node's chain has block %s at that height, %w", h.Ref(), errRivalIsFinal)
+		} else if h.Ref() != block {
 			return fmt.Errorf("the node's chain has block %s at that height", h.Ref())
 		}
 		return nil
@@ -153,8 +157,12 @@ func (n *Node) checkOnChain(block, previous chain.Ref) error {
 	switch err := onChain(previous); {
 	case errors.Is(err, api.ErrPruned):
 		return fmt.Errorf("block %s was certified before it, and is older than the node's headers; ask a node that has it, or start this one with that block as --checkpoint", previous)
+	case errors.Is(err, errRivalIsFinal):
+		return fmt.Errorf("block %s was certified before it, but %w; never submit the watcher's certificate, which would halt every node, "+
+			"and start it with an empty Dir", previous, err)
 	case err != nil:
-		return fmt.Errorf("block %s was certified before it, but %w; if the chain has left that block for good, force its certificate", previous, err)
+		return fmt.Errorf("block %s was certified before it, but %w; if the chain has left that block for good, force its certificate, "+
+			"unless a rival has been certified: the two would halt every node", previous, err)
 	}
 	return nil
 }

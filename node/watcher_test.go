@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,4 +75,25 @@ func TestACertificateThatIsRefusedForItsKeyDoesNotBindTheWatcher(t *testing.T) {
 		t.Fatalf("the wrong key got %v", err)
 	}
 	must(t, watcherIn(dir).Certify(t.Context(), n, block))
+}
+
+// This is B3302. Signers that are restored forget what they have settled, and a second watcher then certifies a rival.
+func TestAWatcherIsNotToldToForceACertificateThatWouldHaltEveryNode(t *testing.T) {
+	n, first := run(t, config(vfs.NewMem())), watcherIn(t.TempDir())
+	parent, _, unsent := prove(t, n), extend(t, n), extend(t, n)
+	_, err := first.Finalize(unsent.Ref())
+	must(t, err)
+	rivals := submitBranch(t, n, parent, 3, 5)
+	await(t, "the reorg", func() bool { return n.Status().Head == rivals[2].Ref() })
+	for i, advice := range []string{"unless a rival has been certified", "never submit"} {
+		must(t, watcherIn("").Certify(t.Context(), n, rivals[i].Ref()))
+		await(t, "finality", func() bool { return n.Status().Finalized == rivals[i].Ref() })
+		if err := first.Certify(t.Context(), n, rivals[2].Ref()); err == nil || !strings.Contains(err.Error(), advice) || strings.Contains(err.Error(), "force its") != (i == 0) {
+			t.Errorf("with block %s final it got: %v", rivals[i].Ref(), err)
+		}
+		if err := first.Certify(t.Context(), n, unsent.Ref()); err == nil || !strings.Contains(err.Error(), "halt every node") {
+			t.Errorf("for its last block, with block %s final, it got: %v", rivals[i].Ref(), err)
+		}
+	}
+	must(t, watcherIn(t.TempDir()).Certify(t.Context(), n, rivals[2].Ref()))
 }

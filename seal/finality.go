@@ -93,7 +93,7 @@ func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref
 func (w *Watcher) refused(block chain.Ref, err error) error {
 	if block == w.Last {
 		return unfinished(block, "has a certificate that may be public", fmt.Errorf("%w; if the chain has left that block for good, "+
-			"only Finalize and ForceCertificate can go on from it", err))
+			"only Finalize and ForceCertificate can go on from it, and they halt every node if a rival has been certified", err))
 	}
 	return notFinalizing(block, err)
 }
