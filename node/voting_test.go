@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,29 @@ func TestANodeThatHasNotCaughtUpApprovesNoCertificate(t *testing.T) {
 		wantRefusal(t, restored, replaced.Ref(), "has not caught up")
 		must(t, restored.SubmitCertificate(t.Context(), certificateOf(final)))
 	})
+	t.Run("it has fallen behind since its proof", func(t *testing.T) {
+		t.Parallel()
+		cfg, peerCfg, slow := config(vfs.NewMem()), config(vfs.NewMem()), make(holdsUp)
+		cfg.Rule = slow
+		n := run(t, cfg)
+		release := sync.OnceFunc(func() { close(slow) })
+		defer release()
+		head := prove(t, n)
+		block, err := n.Block(api.AtHeight(1))
+		must(t, err)
+		peer := run(t, peerCfg)
+		must(t, peer.SubmitBlock(t.Context(), block))
+		tip := submitBranch(t, peer, head, 100, 1)[99]
+		peer.Close()
+		peerCfg.Pinned = n.Addresses()[:1]
+		run(t, peerCfg)
+		await(t, "the refusal of queries", func() bool { return n.Status().State == api.Syncing })
+		wantRefusal(t, n, head.Ref(), "it is syncing")
+
+		release()
+		await(t, "the tip", func() bool { return n.Status().Head == tip.Ref() })
+		must(t, n.SubmitCertificate(t.Context(), certificateOf(head)))
+	})
 	t.Run("it has a signer, and no proof", func(t *testing.T) {
 		t.Parallel()
 		peer, cfg := run(t, config(vfs.NewMem())), config(vfs.NewMem())
@@ -43,6 +67,16 @@ func TestANodeThatHasNotCaughtUpApprovesNoCertificate(t *testing.T) {
 			return n.SubmitCertificate(t.Context(), certificateOf(b.Header)) == nil
 		})
 	})
+}
+
+// holdsUp is a rule that takes until it is closed for any block but the first.
+type holdsUp chan struct{}
+
+func (r holdsUp) Check(b *chain.Block) error {
+	if b.Header.Height > 1 {
+		<-r
+	}
+	return nil
 }
 
 func TestACertifiedBlockIsNotApprovedAfterAPreviousOneOfAnotherBranch(t *testing.T) {
