@@ -34,7 +34,7 @@ A download counts when its root is checked, as before. A replay checks a root at
 - Or it has applied a *final* block at least as high. A longer branch is not enough: the first attempt at B1980 lost a state to a branch that later lost. The node answers from such a replay, and keeps the old state until finality decides.
 - If not even the old height can be read, it has caught up, by a proof of freshness. The saved record of checked roots will not do: it may be lost too, and then rises with the replay itself.
 
-The swap closes and opens the store, which would end a scan. So it waits while a block is held.
+The swap closes and opens the store, and the blocks that scans hold go over to the new one. At first it waited for scans instead, which any regular scanner made for ever ([B3241](bugs/B3241-scans-keep-a-replaced-state.md)).
 
 ## Room
 

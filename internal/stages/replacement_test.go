@@ -240,21 +240,26 @@ func TestAReplayGoesOnAfterARestartAndGivesWayIfTheOldHeadBecomesFinal(t *testin
 	n.wantOneState()
 }
 
-func TestAHeldBlockPutsOffTheSwap(t *testing.T) {
+func TestAScanNeitherPutsOffTheSwapNorEndsAtIt(t *testing.T) {
 	t.Parallel()
 	n, _, rival := withAReplacedHead(t, 0)
-	held, _, err := n.View().Held(stages.Selector{Finalized: true}, proof.Prefix{}, proof.MaxChunkBytes)
-	if err == nil {
-		n.certify(rival.at(90))
-		_, _, err = n.View().Held(stages.Selector{Hash: new(held.Hash())}, proof.Prefix{}, proof.MaxChunkBytes)
-	}
+	held, before, err := n.View().Held(stages.Selector{Finalized: true}, proof.Prefix{}, proof.MaxChunkBytes)
 	if err != nil {
 		t.Fatal(err)
 	}
-	n.hear(rival, 3*time.Minute)
-	n.push(n.world.grow(rival, 1, muchLater))
-	n.pass(time.Minute)
+	n.certify(rival.at(90))
 	n.wantOneState()
+	n.certify(n.announceNewBlock(rival))
+	flush(n)
+	_, after, err := n.View().Held(stages.Selector{Hash: new(held.Hash())}, proof.Prefix{}, proof.MaxChunkBytes)
+	if err != nil || !slices.Equal(before.Entries, after.Entries) {
+		t.Fatal("the scan does not go on as it began:", err)
+	}
+	n.hear(rival, 5*time.Minute)
+	n.certify(n.announceNewBlock(n.world.blocks[n.Head().Ref()]))
+	if flush(n); n.state.Oldest() <= held.Height {
+		t.Error("the hold has outlasted the scan")
+	}
 }
 
 func TestWithoutRoomForAReplayANodeWaitsUntilItHasRoomOrItsStateIsReset(t *testing.T) {

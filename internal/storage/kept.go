@@ -145,7 +145,7 @@ func (d *OnDisk) TakeBack() error {
 func (d *OnDisk) TakeOver() error {
 	d.swap.Lock()
 	defer d.swap.Unlock()
-	if d.using != replayDir || d.Head().Height == 0 || d.holds.Load() > 0 {
+	if d.using != replayDir || d.Head().Height == 0 {
 		return nil
 	}
 	return d.takeOver()

@@ -33,7 +33,7 @@ type OnDisk struct {
 	kept           atomic.Pointer[kept] // nil while the state at the top is in use
 	replaying      atomic.Bool          // see ReplayBegun
 	unfit          bool                 // the state at the top is not to be opened
-	holds          atomic.Int64
+	holds          holds
 
 	// swap is held for reading while a view is open, so that its files stay open.
 	swap     sync.RWMutex
@@ -165,6 +165,7 @@ func (d *OnDisk) open() error {
 	if err != nil {
 		return err
 	}
+	d.holds.moveTo(store)
 	d.store.Store(store)
 	d.closed, d.salvage = false, nil
 	return nil
@@ -312,19 +313,6 @@ func (d *OnDisk) export(at chain.Ref, prefix proof.Prefix, maxBytes int, inSteps
 		return err
 	})
 	return chunk, err
-}
-
-// Hold implements State.
-func (d *OnDisk) Hold(height uint64) (func(), error) {
-	release, err := d.Store().Hold(height)
-	if err != nil {
-		return nil, err
-	}
-	d.holds.Add(1)
-	return sync.OnceFunc(func() {
-		d.holds.Add(-1)
-		release()
-	}), nil
 }
 
 // crampedBytes take the history of a few minutes of full blocks.

@@ -132,7 +132,7 @@ type State interface {
 	Kept() (chain.Ref, bool)
 	// TakeBack goes back to the old state. What there is of its replacement stays.
 	TakeBack() error
-	// TakeOver deletes the old state, and puts the replay in its place. It does nothing while a block is held.
+	// TakeOver deletes the old state, and puts the replay in its place. Held blocks stay held.
 	TakeOver() error
 	// MakeRoom says how much disk is lacking to finish a replacement as large as the old state. It
 	// first deletes another, if that is unfinished and in the way. It may be called beside any other method.

@@ -47,11 +47,7 @@ func (r *Recovery) watchReplay() {
 	}
 	r.applier.DropBranch()
 	var err error
-	r.loop.DoState(machine.Cost{}, func() { err = r.state.TakeOver() }, func() {
-		if _, kept := r.state.Kept(); r.loop.Succeeded(err) && kept { // a reader holds one of its blocks
-			r.rest()
-		}
-	})
+	r.loop.DoState(machine.Cost{}, func() { err = r.state.TakeOver() }, func() { r.loop.Succeeded(err) })
 }
 
 // room is the wait for enough disk to hold two states.
