@@ -33,9 +33,9 @@ func TestARefusalForDamageLeavesTheNameOfTheFileToTheLog(t *testing.T) {
 	n.mustBoot()
 	v := n.View()
 	_, query := v.State(stages.Selector{}, keys, false)
-	_, _, chunk := v.Chunk(proof.Prefix{})
+	_, _, chunk := v.Chunk(proof.Prefix{}, nil)
 	_, _, scan := v.Held(stages.Selector{}, proof.Prefix{}, proof.MaxChunkBytes)
-	_, undo := stages.Applied{View: v}.Values(tip.ref(), keys)
+	_, undo := stages.Applied{View: v}.Values(tip.ref(), keys, nil)
 	for _, err := range []error{query, chunk, scan, undo} {
 		if err == nil || !strings.HasSuffix(err.Error(), statedb.ErrCorrupt.Error()) {
 			t.Errorf("a caller is told: %v", err)

@@ -28,7 +28,7 @@ type Chain interface {
 	Search(hashes []chain.Hash, lowest uint64) iter.Seq2[[]chain.Ref, error]
 	Parent(*chain.Header) (*chain.Header, error)
 	Diff(*chain.Header) (*chain.Diff, error)
-	Values(at chain.Ref, keys [][]byte) ([][]byte, error)
+	Values(at chain.Ref, keys [][]byte, idle func(wait func())) ([][]byte, error)
 }
 
 // Feed is one node's events. Its methods are safe for concurrent use.
@@ -104,7 +104,7 @@ func wake(changed *chan struct{}) {
 
 // Select names a block for a caller, whose turns and budget a search for its hash then keeps to.
 func Select(ctx context.Context, block api.BlockID) stages.Selector {
-	return stages.Selector{Height: block.Height, Hash: block.Hash, Finalized: block.Finalized, Yield: func() error { return jsonrpc.Yield(ctx) }}
+	return stages.Selector{Height: block.Height, Hash: block.Hash, Finalized: block.Finalized, Yield: func() error { return jsonrpc.Yield(ctx) }, Idle: jsonrpc.Idle(ctx)}
 }
 
 // Refusal turns an error of the stages into an *api.Error with the matching code.

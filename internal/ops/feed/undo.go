@@ -91,8 +91,8 @@ func (f *Feed) whyNoUndo(err error, block, source *chain.Header) error {
 
 var errNoState = errors.New("the state is not at hand")
 
-func (f *Feed) values(at *chain.Header, keys [][]byte) ([][]byte, error) {
-	values, err := f.chain.Values(at.Ref(), keys)
+func (f *Feed) values(ctx context.Context, at *chain.Header, keys [][]byte) ([][]byte, error) {
+	values, err := f.chain.Values(at.Ref(), keys, jsonrpc.Idle(ctx))
 	if errors.Is(err, stages.ErrPruned) {
 		return nil, errors.Join(errNoState, err)
 	}
@@ -204,7 +204,7 @@ func (p *plan) fillFromFork(ctx context.Context, page *undoPage) error {
 		if len(keys) == 0 {
 			break
 		}
-		values, err := p.feed.values(p.fork, keys)
+		values, err := p.feed.values(ctx, p.fork, keys)
 		if err != nil {
 			return err
 		}

@@ -240,6 +240,17 @@ func Wait(ctx context.Context, done <-chan struct{}) error {
 	return err
 }
 
+// Idle returns a way for a Method to give up its worker during a short wait of its own.
+func Idle(ctx context.Context) func(wait func()) {
+	return func(wait func()) {
+		if t := taskOf(ctx); t != nil && !t.since.IsZero() {
+			t.leave()
+			defer t.enter()
+		}
+		wait()
+	}
+}
+
 // Slept is how long the message has spent in Wait so far. A Method takes that off its own
 // wait, so that a batch waits no longer than one call may.
 func Slept(ctx context.Context) time.Duration {

@@ -144,7 +144,7 @@ func (s *Server) readInSteps(ctx context.Context, q api.Query, keys [][]byte, st
 	if err != nil || first == len(keys) {
 		return found, err
 	}
-	readMore, release := s.node.Chain.Keep(found.Header, at.Yield)
+	readMore, release := s.node.Chain.Keep(found.Header, at)
 	defer release()
 	for some := range slices.Chunk(keys[first:], step) {
 		if err == nil {

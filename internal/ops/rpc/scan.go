@@ -98,14 +98,14 @@ type scanPage struct {
 }
 
 // Piece goes on though the node has ceased to be live, as it was when the page began.
-func (p *scanPage) Piece(context.Context) (jsonrpc.Piece, error) {
+func (p *scanPage) Piece(ctx context.Context) (jsonrpc.Piece, error) {
 	at := &p.at
 	mayEnd := at.scannedBytes > 0 && at.entries >= p.shown
 	p.ending = p.ending || mayEnd && (at.finished || at.entries == at.limit || at.pageBytes >= maxPageBytes || at.scannedBytes >= maxScannedBytes)
 	if p.ending {
 		return p.appendEnd, nil
 	}
-	_, chunk, err := p.chain.Held(stages.Selector{Hash: &at.block}, at.nextSubtree(), at.stepBytes())
+	_, chunk, err := p.chain.Held(stages.Selector{Hash: &at.block, Idle: jsonrpc.Idle(ctx)}, at.nextSubtree(), at.stepBytes())
 	if err != nil && mayEnd { // the next call will meet it
 		p.ending = true
 		return p.appendEnd, nil

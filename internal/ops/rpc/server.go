@@ -36,10 +36,10 @@ type Chain interface {
 	Header(stages.Selector) (*chain.Header, error)
 	Block(stages.Selector) (*chain.Block, error)
 	State(at stages.Selector, keys [][]byte, prove bool) (stages.Answer, error)
-	Keep(h *chain.Header, yield func() error) (read func(keys [][]byte, prove bool) (stages.Answer, error), release func())
+	Keep(h *chain.Header, reader stages.Selector) (read func(keys [][]byte, prove bool) (stages.Answer, error), release func())
 	Held(at stages.Selector, prefix proof.Prefix, maxBytes int) (*chain.Header, *proof.Chunk, error)
 	Renew(held chain.Hash)
-	Chunk(proof.Prefix) (*chain.Header, *proof.Chunk, error)
+	Chunk(prefix proof.Prefix, idle func(wait func())) (*chain.Header, *proof.Chunk, error)
 }
 
 // Backend is the rest of the node. Any goroutine may call it.

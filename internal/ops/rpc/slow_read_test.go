@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"errors"
 	"net"
 	"testing"
@@ -24,7 +25,7 @@ func (c deepChain) State(_ stages.Selector, keys [][]byte, _ bool) (stages.Answe
 	return stages.Answer{Header: new(chain.Header), Values: keys, Proofs: [][]byte{make([]byte, chain.MaxValueBytes)}}, nil
 }
 
-func (c deepChain) Keep(*chain.Header, func() error) (func([][]byte, bool) (stages.Answer, error), func()) {
+func (c deepChain) Keep(*chain.Header, stages.Selector) (func([][]byte, bool) (stages.Answer, error), func()) {
 	return func(keys [][]byte, prove bool) (stages.Answer, error) { return c.State(stages.Selector{}, keys, prove) }, func() {}
 }
 
@@ -64,6 +65,47 @@ func TestOneKeyIsProvedHoweverLongThatTakes(t *testing.T) {
 		t.Errorf("two keys were not over the budget: %v", err)
 	}
 	if err := ask(chain.Bytes("a")); err != nil {
+		t.Error(err)
+	}
+}
+
+// damagedChain waits for a patch when it is asked for the key "lost".
+type damagedChain struct {
+	Chain
+	waiting, patched chan struct{}
+}
+
+func (c damagedChain) State(at stages.Selector, keys [][]byte, _ bool) (stages.Answer, error) {
+	if string(keys[0]) == "lost" {
+		at.Idle(func() {
+			close(c.waiting)
+			<-c.patched
+		})
+	}
+	return stages.Answer{Header: new(chain.Header), Values: keys}, nil
+}
+
+func TestACallerWhoWaitsForALostKeyLeavesTheWorkerToOthers(t *testing.T) {
+	damaged := damagedChain{waiting: make(chan struct{}), patched: make(chan struct{})}
+	s := &Server{node: Node{Chain: damaged}}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer jsonrpc.Serve(listener, jsonrpc.Config{Methods: jsonrpc.Methods{"tessel_getState": jsonrpc.Typed(s.getState)}, Workers: 1, Timeout: time.Minute}).Close()
+	ask := func(key string) error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		c := client.New("http://" + listener.Addr().String())
+		defer c.Close()
+		return c.Call(ctx, "tessel_getState", api.Query{Keys: []chain.Bytes{chain.Bytes(key)}, Block: api.Finalized}, new(api.Answer))
+	}
+	lost := make(chan error)
+	go func() { lost <- ask("lost") }()
+	<-damaged.waiting
+	err = ask("sound")
+	close(damaged.patched)
+	if err := errors.Join(err, <-lost); err != nil {
 		t.Error(err)
 	}
 }

@@ -62,7 +62,7 @@ func (s *Server) encodedChunk(ctx context.Context, q api.ChunkQuery) (*chain.Hea
 
 func (s *Server) chunk(ctx context.Context, at *api.BlockID, prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
 	if at == nil {
-		return s.node.Chain.Chunk(prefix)
+		return s.node.Chain.Chunk(prefix, jsonrpc.Idle(ctx))
 	}
 	header, chunk, err := s.node.Chain.Held(feed.Select(ctx, *at), prefix, proof.MaxChunkBytes)
 	if err == nil && header.Height > s.node.Chain.Status().Finalized.Height {

@@ -101,7 +101,7 @@ func TestAForkIsGivenUpFarBelowFinalityThoughTheNodeIsNotLive(t *testing.T) {
 func TestAForkIsKeptWhileUndosAreReadFromIt(t *testing.T) {
 	f := newForked(t)
 	for i := range 5 {
-		if _, err := (view.Applied{View: f.View.View()}).Values(f.fork.Header.Ref(), [][]byte{stagetest.Key}); err != nil {
+		if _, err := (view.Applied{View: f.View.View()}).Values(f.fork.Header.Ref(), [][]byte{stagetest.Key}, nil); err != nil {
 			t.Fatalf("read %d: %v", i, err)
 		}
 		f.advance(1, view.Live)
@@ -118,7 +118,7 @@ func TestAForkIsKeptWhileUndosAreReadFromIt(t *testing.T) {
 func TestAQueryKeepsItsBlockThoughFinalityPassesIt(t *testing.T) {
 	f := newForked(t)
 	keys := [][]byte{stagetest.Key}
-	read, release := f.View.View().Keep(f.tip.Header, nil)
+	read, release := f.View.View().Keep(f.tip.Header, view.Selector{})
 	f.advance(20, view.Live)
 	f.Pass(time.Hour)
 	f.advance(20, view.Live)

@@ -113,8 +113,9 @@ func (a Applied) Diff(h *chain.Header) (*chain.Diff, error) {
 
 // Values reads keys at a block, which works for a short while after finality has passed it, and
 // at the fork of a reorg for longer. It fails with ErrPruned, also if the state has left the block's branch.
-func (a Applied) Values(at chain.Ref, keys [][]byte) ([][]byte, error) {
-	values, _, err := a.read(at, keys, false, nil)
+// Idle is as in a Selector.
+func (a Applied) Values(at chain.Ref, keys [][]byte, idle func(wait func())) ([][]byte, error) {
+	values, _, err := a.read(at, keys, false, Selector{Idle: idle})
 	if errors.Is(err, statedb.ErrNotRetained) {
 		return nil, ErrPruned
 	}

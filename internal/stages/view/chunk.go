@@ -12,7 +12,8 @@ import (
 
 // Chunk reads the finalized block's state under a prefix, or the largest leftmost part of it that fits a chunk.
 // No reorg can change that state, so the node need not be live. One that has halted, or has no state, fails with ErrNotLive.
-func (v *View) Chunk(prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
+// Idle is as in a Selector.
+func (v *View) Chunk(prefix proof.Prefix, idle func(wait func())) (*chain.Header, *proof.Chunk, error) {
 	var deadline <-chan time.Time
 	for {
 		p := v.latest.Load()
@@ -20,7 +21,7 @@ func (v *View) Chunk(prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
 			return nil, nil, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}
 		var chunk *proof.Chunk
-		err := v.patched(func() (err error) {
+		err := v.patched(idle, func() (err error) {
 			chunk, err = v.state.Export(p.Finalized.Ref(), prefix, proof.MaxChunkBytes)
 			return err
 		})

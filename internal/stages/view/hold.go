@@ -140,7 +140,7 @@ func (v *View) Held(at Selector, prefix proof.Prefix, maxBytes int) (*chain.Head
 		export = v.state.ExportInSteps
 	}
 	var chunk *proof.Chunk
-	err = v.inSteps(at.Yield, func() (err error) {
+	err = v.inSteps(at, func() (err error) {
 		chunk, err = export(h.Ref(), prefix, maxBytes)
 		return err
 	})
@@ -148,8 +148,8 @@ func (v *View) Held(at Selector, prefix proof.Prefix, maxBytes int) (*chain.Head
 }
 
 // Keep lets a query that State has begun at a block go on there, although finality passes it. Until release
-// is called, read fails with ErrPruned only if the state was gone already, or a reorg has removed the block. Yield is as in a Selector.
-func (v *View) Keep(h *chain.Header, yield func() error) (read func(keys [][]byte, prove bool) (Answer, error), release func()) {
+// is called, read fails with ErrPruned only if the state was gone already, or a reorg has removed the block. Reader is what State was given.
+func (v *View) Keep(h *chain.Header, reader Selector) (read func(keys [][]byte, prove bool) (Answer, error), release func()) {
 	release, err := v.state.Hold(h.Height)
 	if err != nil {
 		release = func() {} // read says what is wrong
@@ -158,7 +158,7 @@ func (v *View) Keep(h *chain.Header, yield func() error) (read func(keys [][]byt
 		if p := v.decided(); p.Mode != Live {
 			return Answer{}, fmt.Errorf("%w: %s: %s", ErrNotLive, p.Mode, p.Reason)
 		}
-		values, proofs, err := v.read(h.Ref(), keys, prove, yield)
+		values, proofs, err := v.read(h.Ref(), keys, prove, reader)
 		return Answer{Header: h, Values: values, Proofs: proofs}, v.refusalOf(h, err)
 	}, release
 }

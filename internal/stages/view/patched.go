@@ -7,15 +7,25 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
-// maxAwaitingPatch readers wait at a time. Others are refused at once, so that lost keys do not take the turns of sound ones.
+// maxAwaitingPatch readers wait at a time. Others are refused at once, since each patch has them all read again.
 const maxAwaitingPatch = 16
 
 // patched repeats a read that meets damage to the state after each patch, within the reader's timeout.
-func (v *View) patched(read func() error) error {
+func (v *View) patched(idle func(wait func()), read func() error) error {
 	var deadline <-chan time.Time
 	for {
 		patches := v.latest.Load().Patches
-		if err := read(); !errors.Is(err, statedb.ErrCorrupt) || !v.awaitPatch(err, patches, &deadline) {
+		err := read()
+		if !errors.Is(err, statedb.ErrCorrupt) {
+			return err
+		}
+		var came bool
+		if wait := func() { came = v.awaitPatch(err, patches, &deadline) }; idle != nil {
+			idle(wait)
+		} else {
+			wait()
+		}
+		if !came {
 			return err
 		}
 	}

@@ -30,6 +30,8 @@ type Selector struct {
 	Finalized bool
 	// Yield, if set, is called between the steps of a search for the hash, or of a long read, and its error ends that.
 	Yield func() error
+	// Idle, if set, runs each wait for a patch, and lets other readers have this one's turn meanwhile.
+	Idle func(wait func())
 }
 
 // Answer is the result of a state query.
@@ -348,7 +350,7 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 		if err != nil {
 			return Answer{}, err
 		}
-		values, proofs, err := v.read(h.Ref(), keys, prove, at.Yield)
+		values, proofs, err := v.read(h.Ref(), keys, prove, at)
 		switch {
 		case err == nil:
 			return Answer{h, v.age(p, h), v.aged(p).Stale, values, proofs}, nil
@@ -366,25 +368,25 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 	}
 }
 
-// read is storage.State.Read, in as many steps as it takes.
-func (v *View) read(at chain.Ref, keys [][]byte, prove bool, yield func() error) (values, proofs [][]byte, _ error) {
-	err := v.inSteps(yield, func() (err error) {
+// read is storage.State.Read, in as many steps as it takes. Of the reader's Selector only Yield and Idle are used.
+func (v *View) read(at chain.Ref, keys [][]byte, prove bool, reader Selector) (values, proofs [][]byte, _ error) {
+	err := v.inSteps(reader, func() (err error) {
 		values, proofs, err = v.state.Read(at, keys, prove)
 		return err
 	})
 	return values, proofs, err
 }
 
-// inSteps repeats a read until it is finished, or a yield fails. That may be nil.
-func (v *View) inSteps(yield, read func() error) error {
+// inSteps repeats a read until it is finished, or the reader's Yield fails.
+func (v *View) inSteps(reader Selector, read func() error) error {
 	for {
-		if err := v.patched(read); !errors.Is(err, statedb.ErrUnfinished) {
+		if err := v.patched(reader.Idle, read); !errors.Is(err, statedb.ErrUnfinished) {
 			return err
 		}
-		if yield == nil {
+		if reader.Yield == nil {
 			continue
 		}
-		if err := yield(); err != nil {
+		if err := reader.Yield(); err != nil {
 			return fmt.Errorf("%w; the state has grown much since that block, and the same call will go on from where this one has stopped", err)
 		}
 	}
