@@ -240,6 +240,23 @@ func TestAReplayGoesOnAfterARestartAndGivesWayIfTheOldHeadBecomesFinal(t *testin
 	n.wantOneState()
 }
 
+func TestAReplayOfAShorterBranchThatHasWonAnswersBelowTheKeptStatesHeight(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	for _, damage := range []string{"history", "history and blocks"} {
+		for _, byFinality := range []bool{false, true} {
+			n, _, final := mishap{"pruned", damage, "wins", "finality stalls"}.happen(t)
+			tip := n.world.grow(final, 2, muchLater, heavier(100))
+			if byFinality {
+				tip = n.world.grow(final, 2, muchLater)
+				final = tip.parent
+			}
+			n.recoverFrom(sourceAt(t, n.world, tip, final), tip, final)
+			n.wantMode(stages.Live)
+		}
+	}
+}
+
 func TestAScanNeitherPutsOffTheSwapNorEndsAtIt(t *testing.T) {
 	t.Parallel()
 	n, _, rival := withAReplacedHead(t, 0)

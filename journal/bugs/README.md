@@ -717,6 +717,9 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3084](B3084-wrong-clock-makes-a-fleet-stale.md) | One wrong clock at the signer made every node stale, and `doctor` blamed the wrong thing | fixed |
 | [B3085](B3085-three-folded-branches-pass-their-bound.md) | Three branches of a folded chain pass the bound on headers in memory | fixed |
 | [B3120](B3120-bad-sector-takes-a-node-off-the-tip.md) | One bad sector takes a running node off the tip | fixed |
+| [B3240](B3240-lost-key-holds-up-all-queries.md) | Callers of one lost key held up the queries for all others | fixed |
+| [B3241](B3241-scans-keep-a-replaced-state.md) | Scans kept a replaced state on disk for ever, or were ended by its swap | fixed |
+| [B3242](B3242-replay-refuses-below-the-kept-height.md) | A replay refused queries until the chain was as high as the state that it replaced | fixed |
 | [B3300](B3300-engine-without-block-zero.md) | An engine that gave the zero `Ref` for block 0 never built | fixed |
 | [B3301](B3301-certify-loses-its-cause.md) | `Certify` no longer told a program that its key was wrong | fixed |
 | [B3302](B3302-advice-that-halts-every-node.md) | A watcher's error advised a step that would halt every node | fixed |

@@ -125,6 +125,9 @@ func (m *Monitor) Report(p *view.Picture) {
 	p.HeldByLoss = !m.wasLive && m.head.Recovered() && m.belowMark(false) != ""
 }
 
+// Live reports whether the last picture let the node answer.
+func (m *Monitor) Live() bool { return m.isLive }
+
 // SetStuck adds to a syncing node's reason why its download stands still, or with
 // an empty string, takes that back.
 func (m *Monitor) SetStuck(why string) { m.stuck = why }

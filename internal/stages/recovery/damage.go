@@ -86,7 +86,7 @@ func (r *Recovery) describeRepair() string {
 	if k.awaited > 0 {
 		return fmt.Sprintf("waiting for a certificate at height %d, at which the damaged state can be read", k.awaited)
 	}
-	if k.kept.height > r.head.Height() && !k.kept.fetching {
+	if r.replayIsBelowKeptState() {
 		return fmt.Sprintf("building its state again from old blocks; a certificate at height %d would let it repair the damaged one instead", k.kept.height)
 	}
 	if _, kept := r.state.Aside(); kept && k.aside != nil && r.head.Height() < k.aside.Height {

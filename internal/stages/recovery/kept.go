@@ -100,6 +100,23 @@ type keptState struct {
 	checked            chain.Ref
 }
 
+// replayIsBelowKeptState has the node refuse queries. A branch that has won may be shorter than the kept state's, and need not reach its height.
+func (r *Recovery) replayIsBelowKeptState() bool {
+	k := &r.repair.kept
+	if k.fetching || k.height <= r.head.Height() {
+		return false
+	}
+	switch former := r.tree.Get(k.head); {
+	case !r.head.HasState():
+		return true
+	case r.liveness.Live(): // or it would refuse for a moment as the chain reaches that height
+		return false
+	case former != nil:
+		return !former.Dead() && !r.head.Node().Beats(former.Header)
+	}
+	return r.tree.Best().Height >= k.height // or else the head record decides, as for a state that is lost
+}
+
 // keptStateIsDue reports that the kept state is worth another look before a replay has reached it. Finality has
 // reached it, or has passed the blocks at which the download may end, or the headers of its branch have returned.
 func (r *Recovery) keptStateIsDue() bool {
