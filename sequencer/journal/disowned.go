@@ -60,6 +60,7 @@ type outcast struct {
 	place
 	first *chain.Header // the lowest disowned one on its branch
 	base  chain.Ref     // the block that was built on before that
+	moved bool          // first is not the journal's own, but was moved to
 }
 
 // disown notes a header if it is disowned, and reports whether it is.
@@ -69,13 +70,16 @@ func (x *index) disown(at place) bool {
 	if !found {
 		o, found = x.disowned[h.ParentRef()]
 	}
+	isMove := !at.file.hasBlocks()
 	switch {
-	case found:
+	// A hash does not cover the signature. A node's head with a right one shows that an earlier move was to a void copy of a true header.
+	case found && !(isMove && o.moved && !o.file.hasBlocks() && VerifyHeader(x.genesis, h) == nil):
 	case VerifyHeader(x.genesis, h) == nil:
+		delete(x.disowned, h.Ref())
 		x.base = h.Ref()
 		return false
 	case h.Network == x.genesis.Network():
-		o = outcast{first: h, base: h.ParentRef()}
+		o = outcast{first: h, base: h.ParentRef(), moved: isMove}
 	default:
 		o = outcast{first: h, base: x.base}
 	}

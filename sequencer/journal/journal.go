@@ -129,6 +129,8 @@ type State struct {
 	Base *chain.Header
 	// Disowned is nil if Base is Tip. Otherwise it is the first header after Base, which has a wrong key or network.
 	Disowned *chain.Header
+	// MovedToDisowned says that Disowned was a node's head, and is no block of the journal's.
+	MovedToDisowned bool
 	Decisions
 	Changed <-chan struct{} // is closed when there is another entry
 }
@@ -150,7 +152,7 @@ func (j *Journal) State() State {
 		now.End = Position{last.number + 1, tip.Hash()}
 	}
 	if o, disowned := j.index.disowned[tip.Ref()]; disowned {
-		now.Base, now.Disowned = nil, o.first
+		now.Base, now.Disowned, now.MovedToDisowned = nil, o.first, o.moved
 		if at, held := j.index.places[o.base]; held {
 			now.Base = at.header()
 		}
