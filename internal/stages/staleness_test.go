@@ -119,11 +119,26 @@ func TestRenewedProofsKeepANodeFreshOnBlocksWithOldDates(t *testing.T) {
 func TestOnAChainThatHasStoppedNoProofIsAskedForOrHelps(t *testing.T) {
 	w, n, head := following(t, 1)
 	head = n.proveNew(w.grow(head, 1, signedAt(n.now.Sub(epoch))))
-	for range 120 {
-		if n.pass(time.Second); n.NeedsProof() {
-			t.Fatal("it asks for a proof")
-		}
-	}
+	n.wantNoAskingFor(2 * time.Minute)
 	n.prove(head, nil, 0)
 	n.wantStaleness(view.OldHead)
+}
+
+func (n *node) wantNoAskingFor(d time.Duration) {
+	n.t.Helper()
+	for range d / time.Second {
+		if n.pass(time.Second); n.NeedsProof() {
+			n.t.Fatal("it asks for a proof")
+		}
+	}
+}
+
+// Every block takes a moment to arrive, so its date makes it stale just before the time for which it has been held does.
+func TestTheLagOfAChainsLastBlockMakesNoNodeAskForAProof(t *testing.T) {
+	for _, lag := range []time.Duration{20 * time.Millisecond, 2 * time.Second} {
+		w, n, head := following(t, 1)
+		n.push(w.grow(head, 1, signedAt(n.now.Sub(epoch)-lag)))
+		n.wantNoAskingFor(2 * time.Minute)
+		n.wantStaleness(view.OldHead)
+	}
 }

@@ -45,11 +45,11 @@ func (m *Monitor) noteFinal() {
 func (m *Monitor) seenAt(n *blocktree.Node) time.Time { return m.loop.Start.Add(n.Notes.Seen()) }
 
 // misdated reports that the head has come lately, but that its date makes answers stale or soon will. Only then
-// can a proof help, so nodes whose chain has stopped ask for none.
+// can a proof help, so nodes whose chain has stopped ask for none. The lag with which any block comes is no wrong date.
 func (m *Monitor) misdated() bool {
 	head, now, limit := m.head.Node(), m.loop.Now(), m.config.MaxHeadAge
 	age, held := m.config.Age(head.Header, m.seenAt(head), now), now.Sub(m.seenAt(head))
-	return held <= limit && (age > limit || age-held > limit/2)
+	return held <= limit && (age-held > limit/2 || (age > limit && age-held > limit/8))
 }
 
 // wantsRenewal reports whether a node that has had its first proof should ask for another. It asks
