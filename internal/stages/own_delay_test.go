@@ -79,3 +79,38 @@ func TestADiskThatHangsAfterALapseBringsTheRefusalBack(t *testing.T) {
 	n.pass(0)
 	n.wantMode(stages.Live)
 }
+
+// The node follows a lighter chain meanwhile, and takes its blocks whenever the disk has room. Peers have the first half second of every other commit, or more.
+func TestAWithheldChainLapsesOnADiskThatIsSlowAndNeverIdle(t *testing.T) {
+	const tick = 100 * time.Millisecond
+	for _, commit := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, time.Second, 3 * time.Second} {
+		w, n, head := following(t, 5)
+		n.OfferHeaders(headersOf(w.grow(head, 100, heavier(1000)).after(5))...)
+		n.wantMode(stages.Syncing)
+		n.stuck[machine.Save] = true
+		var refused time.Duration
+		for ; n.Status().Mode != stages.Live; refused += tick {
+			if refused > 10*time.Second+40*commit {
+				t.Fatalf("with commits of %v it still refuses after %v", commit, refused)
+			}
+			if !n.Busy() {
+				head = w.grow(head, 1)
+				n.push(head)
+			}
+			if n.pass(tick); (refused+tick)%commit == 0 {
+				n.finishOne(machine.Save)
+			}
+		}
+		t.Logf("with commits of %v it refused for %v", commit, refused)
+	}
+}
+
+// finishOne lets the oldest job of a stuck queue end.
+func (n *node) finishOne(queue machine.Queue) {
+	if jobs := n.queues[queue]; len(jobs) > 0 {
+		n.queues[queue] = jobs[1:]
+		jobs[0].run()
+		jobs[0].done()
+	}
+	n.pass(0)
+}
