@@ -13,6 +13,38 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
+// withRotationAt4 gives a node the genesis in which the second network's key signs from block 4.
+func withRotationAt4(cfg *core.Config) {
+	g := refchain.NewNetwork(1).Genesis
+	g.Sequencers = append(slices.Clone(g.Sequencers), chain.Sequencer{FromHeight: 4, PublicKey: refchain.NewNetwork(2).Genesis.Sequencers[0].PublicKey})
+	cfg.Stages.Genesis = g
+}
+
+// A muted peer cannot end its subscriptions, since it is not heard.
+func TestNoBlockIsRelayedToAMutedPeer(t *testing.T) {
+	a := newArena(t, 1, 100_000, `
+nodes:
+  - {name: own, role: sequencer, subnets: own}
+  - {name: late, subnets: own}
+`)
+	own, late := a.one("own"), a.one("late")
+	a.finalityLag = 5
+	own.start(0, withRotationAt4)
+	late.start(0, pinning(own))
+	a.run(5 * time.Second)
+	a.produce(3*arenaInterval, own)
+	a.keys.SequencerKey = refchain.NewNetwork(2).SequencerKey
+	a.produce(2*arenaInterval, own)
+	chunks := late.asks(own, wire.KindChunk)
+	a.produce(time.Minute, own)
+	if late.height() != 3 || !late.isPeerOf(own) || late.core.Stages.Status().Certified.Height <= 3 {
+		t.Fatalf("the late node has lost its peer, or hears no certificate: %+v", late.core.Stages.Status())
+	}
+	if *chunks > 0 {
+		t.Errorf("it was sent %d chunks that it could only drop", *chunks)
+	}
+}
+
 // The signer's node has no pins, and its few slots are full of nodes that have missed the rotation at the next block.
 func TestTheBlocksOfANewKeyReachTheOneUpdatedNodeThoughSlotsAreFull(t *testing.T) {
 	for seed := range testmark.Seeds(4) {
@@ -26,9 +58,8 @@ nodes:
 		join := func(cfg *core.Config) { cfg.Peers.Bootstraps = []wire.Address{crowd[0].host.Address()} }
 		rotated := func(cfg *core.Config) {
 			join(cfg)
-			g := refchain.NewNetwork(1).Genesis
-			g.Sequencers = append(slices.Clone(g.Sequencers), chain.Sequencer{FromHeight: 4, PublicKey: next.Genesis.Sequencers[0].PublicKey})
-			cfg.Stages.Genesis, cfg.Peers.MaxPeers = g, peerset.MinMaxPeers
+			withRotationAt4(cfg)
+			cfg.Peers.MaxPeers = peerset.MinMaxPeers
 		}
 		a.history(3)
 		for _, n := range crowd {

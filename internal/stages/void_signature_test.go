@@ -158,6 +158,9 @@ func TestANodeThatGetsNoSignatureForItsFinalBlockNamesTheGenesis(t *testing.T) {
 	n, _ := fooled(t, 20, 10)
 	n.mustBoot()
 	n.wantWaiting("check --genesis")
+	if s := n.Status(); !s.Rekeyed.Has(10) || !s.Gaps.Has(10) || s.Rekeyed.Has(9) {
+		t.Errorf("the diagnosis is told of the gaps %v, and of new keys at %v", s.Gaps, s.Rekeyed)
+	}
 }
 
 func TestVoidSignaturesAreFetchedAgainHoweverTheNodeStands(t *testing.T) {

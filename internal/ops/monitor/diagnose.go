@@ -56,8 +56,8 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, noRoom, diskSpace, slowDisk, slowWork, clock, signersClock, oldGenesis, sharedIdentity, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks,
-		oldFinality, neverFresh, noProof, invalidBlock, lagging, damage, gaps, smallBuffer, unreachable, costlyPeers, notReady,
+		halted, noRoom, diskSpace, slowDisk, slowWork, clock, signersClock, wrongKeys, oldGenesis, sharedIdentity, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks,
+		oldFinality, neverFresh, noProof, invalidBlock, lagging, damage, gaps, partialArchive, smallBuffer, unreachable, costlyPeers, notReady,
 	} {
 		if f := check(e); f != nil {
 			findings = append(findings, *f)
@@ -166,33 +166,6 @@ func signersClock(e evidence) *api.Finding {
 		"Tell the sequencer's operator. The node goes by proofs of freshness meanwhile, but its figures for lag and age are wrong.")
 }
 
-// missedRotation reports that the head stands still while peers that list other
-// sequencer keys send what this node cannot verify.
-func (e evidence) missedRotation() bool {
-	return e.Peers.Suspects > 0 && (e.peers() == 0 || e.headAge() >= settleTime)
-}
-
-// oldGenesis does not wait for the head to stand still, since whoever holds the old key can keep that moving.
-// A list of keys is only a peer's word, so a few strangers that have dialled in raise only a warning.
-func oldGenesis(e evidence) *api.Finding {
-	p := e.Peers
-	if p.Suspects+p.Differing == 0 {
-		return nil
-	}
-	severity, summary := api.Warning, fmt.Sprintf("The genesis file may be out of date: %d of the nodes met list other sequencer keys", max(p.Suspects, p.Differing))
-	if p.Suspects > 0 {
-		summary += ", and one side cannot verify the other's blocks"
-	}
-	if block := e.Chain.UnseenCertified; p.Suspects > 0 && block != (chain.Ref{}) {
-		severity, summary = api.Problem, summary+fmt.Sprintf(". The finality key has certified block %s, for which it has no header that its keys accept", block)
-	} else if e.missedRotation() || p.DifferingDialled > 0 || 2*max(p.Suspects, p.Differing) >= e.peers() {
-		severity = api.Problem
-	}
-	return finding(severity, "old-genesis", summary+".",
-		"Ask the chain's operator whether the sequencer's key has been rotated. If so, the node may be following whoever holds the old key: "+
-			"restart it with the current genesis file, and keep the data directory.")
-}
-
 // sharedIdentity rests on peers' word, so one among many is not enough.
 func sharedIdentity(e evidence) *api.Finding {
 	const enoughPeers = 3
@@ -247,7 +220,7 @@ func (e evidence) certifiedIsUnknown() bool {
 }
 
 func unknownCertified(e evidence) *api.Finding {
-	if !e.certifiedIsUnknown() {
+	if !e.certifiedIsUnknown() || len(e.disowned()) > 0 {
 		return nil
 	}
 	block := e.Chain.UnseenCertified
@@ -260,7 +233,7 @@ func unknownCertified(e evidence) *api.Finding {
 
 func stuck(e evidence) *api.Finding {
 	onlyGaps := (len(e.Chain.Gaps) > 0 || e.Chain.BaseUnjudged) && e.Chain.Mode == stages.Live && e.Chain.Head.Height >= e.Chain.Certified.Height
-	if e.Fetch.Stuck == "" || onlyGaps || e.certifiedIsUnknown() || e.peers() == 0 || e.Chain.Mode == stages.Halted {
+	if e.Fetch.Stuck == "" || onlyGaps || e.certifiedIsUnknown() || len(e.disowned()) > 0 || e.peers() == 0 || e.Chain.Mode == stages.Halted {
 		return nil
 	}
 	return finding(api.Problem, "no-holder", "Sync is stuck: "+e.Fetch.Stuck+".",
@@ -356,12 +329,20 @@ func damage(e evidence) *api.Finding {
 
 func gaps(e evidence) *api.Finding {
 	missing := e.Chain.Gaps
-	if len(missing) == 0 {
+	if len(missing) == 0 || len(e.disowned()) > 0 {
 		return nil
 	}
 	return finding(api.Warning, "history-gap",
 		fmt.Sprintf("Up to %s old blocks are missing, between heights %d and %d.", units.Count(int(missing.Count())), missing[0].First, missing[len(missing)-1].Last),
 		"They were skipped or damaged, and the head does not need them. The node fetches them from any peer that has them; `tessel peers add` can point it at an archive.")
+}
+
+func partialArchive(e evidence) *api.Finding {
+	if !e.Archive || e.Chain.PrunedBelow == 0 {
+		return nil
+	}
+	return finding(api.Warning, "partial-archive", fmt.Sprintf("This archive lacks blocks below height %d, which were pruned before it became one.", e.Chain.PrunedBelow),
+		"It does not fetch them again. For a whole archive, start on an empty directory.")
 }
 
 func smallBuffer(e evidence) *api.Finding {

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 func healthy() evidence {
@@ -31,6 +32,10 @@ func (e *evidence) headIs(age time.Duration) { e.Chain.Head = headerAt(10_000, e
 
 func (e *evidence) stale(why view.Staleness) {
 	e.Chain.Stale, e.Chain.Staleness, e.Chain.DatedFinal.Header = true, why, e.Genesis
+}
+
+func (e *evidence) disowns(first, last uint64) {
+	e.Chain.Gaps, e.Chain.Rekeyed = blockstore.Spans{}.With(first, last), blockstore.Spans{}.With(first, last)
 }
 
 var ailments = []struct {
@@ -68,6 +73,20 @@ var ailments = []struct {
 	{"slow-work", func(e *evidence) { e.Chain.Underway[machine.Compute] = e.At.Add(-longWork) }},
 	{"", func(e *evidence) { e.Chain.Underway[machine.Apply], e.workedAt = e.At.Add(-time.Hour), e.At }},
 	{"old-genesis", func(e *evidence) { e.Peers.Differing = 1 }},
+	{"wrong-keys", func(e *evidence) { e.disowns(20, 39); e.Fetch.Stuck = "no peer's chain reaches height 39" }},
+	{"wrong-keys", func(e *evidence) {
+		e.disowns(20, 39)
+		e.Fetch.Stuck, e.Chain.UnseenCertified.Height = "no peer", 10_001
+	}},
+	{"history-gap", func(e *evidence) { e.disowns(20, 39) }},
+	{"history-gap", func(e *evidence) {
+		e.disowns(20, 39)
+		e.Chain.Rekeyed[0].Last, e.Chain.Gaps[0].First, e.Fetch.Stuck = 29, 30, "no peer"
+	}},
+	{"wrong-keys unknown-certified-block", func(e *evidence) { e.Peers.LateSuspects, e.Chain.UnseenCertified.Height = 1, 10_001 }},
+	{"", func(e *evidence) { e.Peers.LateSuspects = 30 }},
+	{"partial-archive", func(e *evidence) { e.Archive, e.Chain.PrunedBelow = true, 500 }},
+	{"", func(e *evidence) { e.Chain.PrunedBelow = 500 }},
 	{"shared-identity", func(e *evidence) { e.Supplanted.Connections, e.Supplanted.Peers = 3, 3 }},
 	{"", func(e *evidence) { e.Supplanted.Connections, e.Supplanted.Peers = 50, 1 }},
 	{"few-peers", func(e *evidence) { e.Peers.Outbound = 1 }},
@@ -130,8 +149,10 @@ func TestTheGuideExplainsEveryFinding(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, a := range ailments {
-		if a.code != "" && !bytes.Contains(guide, []byte("`"+a.code+"`")) {
-			t.Errorf("the guide lacks %s", a.code)
+		for code := range strings.FieldsSeq(a.code) {
+			if !bytes.Contains(guide, []byte("`"+code+"`")) {
+				t.Errorf("the guide lacks %s", code)
+			}
 		}
 	}
 }
@@ -205,6 +226,9 @@ func TestOtherKeysAreAProblemUnlessOnlyAFewStrangersListThem(t *testing.T) {
 		{api.Warning, func(e *evidence) { e.Peers.Differing, e.Peers.Suspects = 3, 3 }},
 		{api.Problem, func(e *evidence) { e.Peers.Differing, e.Peers.DifferingDialled = 1, 1 }},
 		{api.Problem, func(e *evidence) { e.Peers.Differing = 18 }},
+		{api.Problem, func(e *evidence) { e.Peers.Suspects, e.Peers.SuspectsDialled = 1, 1 }},
+		{api.Warning, func(e *evidence) { e.Peers.Suspects = 512 }}, // one caller that comes and goes, under ever new names
+		{api.Warning, func(e *evidence) { e.Peers.Suspects, e.Chain.UnseenCertified.Height, e.unseenSince = 1, 9_000, e.At }},
 		{api.Problem, func(e *evidence) { e.Peers.Suspects, e.Chain.UnseenCertified.Height = 1, 9_000 }},
 	} {
 		e := healthy()

@@ -342,7 +342,7 @@ func TestAPeerThatHasTakenTheNewGenesisIsAdmittedAtOnceAndJudgedLikeAnyOther(t *
 	r.callWithKeys(x, earlier)
 	r.BadSignature(x.peer, "sent a bad signature")
 	r.run(time.Second)
-	if r.Status().Suspects > 0 {
+	if s := r.Status(); s.Suspects > 0 || s.LateSuspects != 1 {
 		t.Error("a peer with an earlier genesis casts doubt on this node's")
 	}
 	if !r.callWithKeys(x, current) {

@@ -13,7 +13,7 @@ const mutedStay = 10 * time.Second
 // mute is for a peer that lists other sequencer keys, once one of the two cannot verify the other's blocks.
 // One has missed a rotation, or the peer lies.
 func (j *judge) mute(p *machine.Peer) {
-	j.suspects.Add(j.env.Now(), p.ID, p.EarlierKeys)
+	j.suspects.Add(j.env.Now(), p.ID, p.EarlierKeys, p.Outbound)
 	if c := connOf(p); c != nil && !c.Muted {
 		c.Muted, c.mutedAt = true, j.env.Now()
 		j.counters.OtherKeys++
@@ -41,6 +41,10 @@ func (s *Set) hearMuted(c *conn, m wire.Message) {
 // anyone else to dial. An inbound one goes when a newcomer needs its slot.
 func (s *Set) reviewMuted(now time.Time) {
 	for _, c := range s.table.that(func(c *conn) bool { return c.Muted }) {
+		if !c.mutedTold && s.cfg.OnMute != nil { // not from mute, which a policy may be in the midst of calling
+			c.mutedTold = true
+			s.cfg.OnMute(c.Peer)
+		}
 		overstayed := now.Sub(c.mutedAt) >= mutedStay
 		// Defence: a muted peer keeps no slot that another could have.
 		if overstayed && c.Outbound && !s.pins.has(c.ID) && s.table.canReplace() {

@@ -35,7 +35,7 @@ func TestAPeerWithOtherKeysIsMutedButNeverBannedForASignature(t *testing.T) {
 	r.halted = true
 	r.BadSignature(x.peer, "sent a bad signature")
 	r.run(10 * time.Minute)
-	if len(r.Status().Bans) > 0 || r.Status().Suspects != 1 {
+	if len(r.Status().Bans) > 0 || r.Status().Suspects != 1 || r.Status().SuspectsDialled > 0 {
 		t.Errorf("with the head standing still: %+v", r.Status())
 	}
 	if r.Received(x.peer, &wire.Payloads{}); r.has(x) {
@@ -51,6 +51,9 @@ func TestAMutedPeerGivesUpItsOutboundSlot(t *testing.T) {
 		r.BadSignature(x.peer, "sent a bad signature")
 	}
 	r.run(mutedStay / 2)
+	if s := r.Status(); s.SuspectsDialled != RandomSlots {
+		t.Errorf("%d suspects count as chosen", s.SuspectsDialled)
+	}
 	if kept := among(r.inSlot(wire.ForRandom), muted); kept != RandomSlots {
 		t.Errorf("only %d had time to send a certificate", kept)
 	}

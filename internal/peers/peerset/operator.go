@@ -66,8 +66,8 @@ func (s *Set) Status() Status {
 		Searching:    s.search.urgent,
 		LastFailure:  s.dialer.lastFailure,
 		LastDrop:     s.judge.lastDrop,
-		Suspects:     s.judge.suspects.MaybeNewer(),
 	}
+	status.Suspects, status.SuspectsDialled, status.LateSuspects = s.judge.suspects.Count()
 	s.countDiffering(&status)
 	for _, c := range s.table.peers {
 		reasons := c.record.Reasons(now)

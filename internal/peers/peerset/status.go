@@ -29,8 +29,8 @@ type Status struct {
 	LastDrop     Drop          // the latest peer that was dropped for what it cost
 	// Suspects counts the peers with other sequencer keys that have been muted,
 	// lately or since it last accepted a new block. Those that list
-	// only the first of this node's keys are left out.
-	Suspects int
+	// only the first of this node's keys are LateSuspects instead. SuspectsDialled are the Suspects that this node chose.
+	Suspects, SuspectsDialled, LateSuspects int
 	// Differing counts the present peers that list such keys, whatever they have sent, and DifferingDialled those that this node chose.
 	Differing, DifferingDialled int
 }

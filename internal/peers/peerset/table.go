@@ -28,8 +28,9 @@ const (
 type conn struct {
 	*machine.Peer
 
-	clock   clockReading // from its hello
-	mutedAt time.Time    // the judge's; see mute
+	clock     clockReading // from its hello
+	mutedAt   time.Time    // the judge's; see mute
+	mutedTold bool         // to Config.OnMute
 
 	// The table's.
 	phase      phase

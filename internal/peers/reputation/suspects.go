@@ -16,18 +16,19 @@ type Suspects struct {
 }
 
 type suspect struct {
-	id   wire.PeerID
-	at   time.Time
-	late bool
+	id      wire.PeerID
+	at      time.Time
+	late    bool
+	dialled bool
 }
 
-// Add notes a suspect. Late says that the peer is known to be the one that has missed a rotation.
-func (s *Suspects) Add(now time.Time, id wire.PeerID, late bool) {
+// Add notes a suspect. Late says that the peer is known to be the one that has missed a rotation, and dialled that this node chose it.
+func (s *Suspects) Add(now time.Time, id wire.PeerID, late, dialled bool) {
 	s.Clear(id)
 	if len(s.list) == maxSuspects {
 		s.list = s.list[1:]
 	}
-	s.list = append(s.list, suspect{id, now, late})
+	s.list = append(s.list, suspect{id, now, late, dialled})
 }
 
 // Clear forgets a peer.
@@ -42,14 +43,17 @@ func (s *Suspects) Expire(now time.Time) {
 	}
 }
 
-// MaybeNewer counts the suspects whose genesis may be a later one than this node's.
-func (s *Suspects) MaybeNewer() (count int) {
+// Count says how many suspects have a genesis that may be a later one than this node's, how many of those it dialled, and how many have an earlier one.
+func (s *Suspects) Count() (maybeNewer, dialled, late int) {
 	for _, one := range s.list {
-		if !one.late {
-			count++
+		switch {
+		case one.late:
+			late++
+		case one.dialled:
+			dialled++
 		}
 	}
-	return count
+	return len(s.list) - late, dialled, late
 }
 
 // Avoids reports whether a peer became a suspect too recently to be dialled again.

@@ -59,6 +59,10 @@ type Status struct {
 	// Gaps is the heights up to the head whose blocks were skipped or damaged, and
 	// have yet to be fetched.
 	Gaps blockstore.Spans
+	// Rekeyed is the heights whose key the genesis has changed since headers were saved there.
+	Rekeyed blockstore.Spans
+	// PrunedBelow is above zero if the node has pruned blocks below it.
+	PrunedBelow uint64
 	// HeadersMissing estimates those between the start and Target. It falls
 	// while Saved.Headers stands still, as history is linked from the top down.
 	HeadersMissing uint64
