@@ -717,6 +717,11 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3084](B3084-wrong-clock-makes-a-fleet-stale.md) | One wrong clock at the signer made every node stale, and `doctor` blamed the wrong thing | fixed |
 | [B3085](B3085-three-folded-branches-pass-their-bound.md) | Three branches of a folded chain pass the bound on headers in memory | fixed |
 | [B3120](B3120-bad-sector-takes-a-node-off-the-tip.md) | One bad sector takes a running node off the tip | fixed |
+| [B3220](B3220-void-copy-stops-a-group.md) | A group that had carried on from a re-signed header never signed again | fixed |
+| [B3221](B3221-mistaken-keys-go-unnamed.md) | `doctor` did not name a genesis file with a rotation that the chain never made | fixed |
+| [B3222](B3222-blocks-relayed-to-muted-peers.md) | A node relayed every block to the peers that it had muted | fixed |
+| [B3223](B3223-stranger-raises-old-genesis.md) | One caller could make `old-genesis` a problem | fixed |
+| [B3224](B3224-stopped-chain-asks-for-proofs.md) | When the chain stopped, every node asked for a proof of freshness | fixed |
 | [B3240](B3240-lost-key-holds-up-all-queries.md) | Callers of one lost key held up the queries for all others | fixed |
 | [B3241](B3241-scans-keep-a-replaced-state.md) | Scans kept a replaced state on disk for ever, or were ended by its swap | fixed |
 | [B3242](B3242-replay-refuses-below-the-kept-height.md) | A replay refused queries until the chain was as high as the state that it replaced | fixed |
