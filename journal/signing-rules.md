@@ -27,7 +27,7 @@ A watcher calls from another goroutine or process, while up to eight blocks are 
 A signer with no journal walks its chain at its node. That was 900 calls for each block of a devnet (calculated), so it keeps the links above finality.
 A signer that would carry on from its node's chain stops if that lacks the settled block, since the certificate may be on its way.
 
-What it does not cover: a member whose file of decisions alone is deleted cannot tell, as with any entry that is lost from the middle of a journal.
+Nothing else would show that this file is lost, so [it has a copy](bugs/B3203-lost-file-of-decisions.md).
 
 ## Overrule
 

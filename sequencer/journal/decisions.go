@@ -2,6 +2,7 @@ package journal
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -19,16 +20,16 @@ import (
 type Decisions struct {
 	// Settled may be certified at any moment, so the chain must keep it.
 	Settled chain.Ref
-	// Overruled is another signer's header, which later blocks outweigh.
+	// Overruled is the last header of another signer that later blocks must outweigh. OverruledWeight is the greatest of all such.
 	Overruled       chain.Ref
 	OverruledWeight uint64
 }
 
-// decisionsName is the file of the latest Decisions. Release 28fb20fa skips any name that is not an
-// entry's, and would sign without them. It takes this one for an entry that it cannot read, and refuses the directory.
-const decisionsName = "18446744073709551615-0.moved"
+// decisionsNames are two copies of the latest Decisions, since nothing else would show that one is lost or old. Release 28fb20fa skips
+// any name that is not an entry's, and would sign without them. It takes these for entries that it cannot read, and refuses the directory.
+var decisionsNames = []string{"18446744073709551615-0.moved", "18446744073709551614-0.moved"}
 
-// withChecksum is the contents of that file. They are bound to the chain.
+// withChecksum is the contents of each. They are bound to the chain.
 func (j *Journal) withChecksum(entry []byte) []byte {
 	genesis := j.genesis.Network().GenesisHash
 	sum := sha256.Sum256(slices.Concat(genesis[:], entry))
@@ -37,11 +38,7 @@ func (j *Journal) withChecksum(entry []byte) []byte {
 
 // decide returns once an entry of Decisions is durable. The caller holds writing.
 func (j *Journal) decide(e Entry) error {
-	j.failed = durable.Replace(j.fs, j.fs.PathJoin(j.dir, draftName), j.fs.PathJoin(j.dir, decisionsName), func(f vfs.File) error {
-		_, err := f.Write(j.withChecksum(e.Encode()))
-		return errors.Join(err, f.SyncData())
-	})
-	if j.failed == nil {
+	if j.failed = j.writeDecisions(e, decisionsNames); j.failed == nil {
 		j.failed = durable.SyncDir(j.fs, j.dir)
 	}
 	if j.failed == nil {
@@ -53,24 +50,54 @@ func (j *Journal) decide(e Entry) error {
 	return j.failed
 }
 
-func (j *Journal) readDecisions() error {
-	path := j.fs.PathJoin(j.dir, decisionsName)
+func (j *Journal) writeDecisions(e Entry, names []string) error {
+	for _, name := range names {
+		if err := durable.Replace(j.fs, j.fs.PathJoin(j.dir, draftName), j.fs.PathJoin(j.dir, name), func(f vfs.File) error {
+			_, err := f.Write(j.withChecksum(e.Encode()))
+			return errors.Join(err, f.SyncData())
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// recoverDecisions takes the later of the sound copies, and writes the other again if that differs. The caller syncs the directory.
+func (j *Journal) recoverDecisions() (damage error) {
+	copies := map[string]*Entry{}
+	for _, name := range decisionsNames {
+		e, err := j.readDecisions(name)
+		if copies[name], damage = e, cmp.Or(damage, err); e != nil && (j.decided == nil || e.After.Count > j.decided.After.Count) {
+			j.decided = e
+		}
+	}
+	if j.decided == nil {
+		return damage
+	}
+	return j.writeDecisions(*j.decided, slices.DeleteFunc(slices.Clone(decisionsNames), func(name string) bool {
+		return copies[name] != nil && copies[name].End() == j.decided.End()
+	}))
+}
+
+// readDecisions returns nil if there is no such file.
+func (j *Journal) readDecisions(name string) (*Entry, error) {
+	path := j.fs.PathJoin(j.dir, name)
 	in, err := j.fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	defer in.Close()
 	data, err := io.ReadAll(in)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	entry := data[:max(len(data)-sha256.Size, 0)]
 	e, err := DecodeEntry(entry)
 	if err != nil || e.Decisions == nil || !bytes.Equal(data, j.withChecksum(entry)) {
-		return fmt.Errorf("%s, which names the settled block, is damaged or of another chain; a lone signer may remove it once its node has the watcher's last certificate", path)
+		return nil, fmt.Errorf("%s, which names the settled block, is damaged or of another chain, and has no sound copy; "+
+			"a lone signer may remove both once its node has the watcher's last certificate", path)
 	}
-	j.decided = &e
-	return nil
+	return &e, nil
 }

@@ -60,14 +60,49 @@ func TestAnEntryIsRejectedIfItFollowsOtherDecisionsOrTheSameOnAnotherBlock(t *te
 	}
 }
 
-func TestAJournalWhoseDecisionsAreDamagedIsRefused(t *testing.T) {
-	r := newRig(t)
-	r.commit(r.settling(r.commit(r.next(block0, 1))))
-	f, err := r.fs.OpenReadWrite("/18446744073709551615-0.moved", vfs.WriteCategoryUnspecified)
+var decisionsFiles = []string{"/18446744073709551615-0.moved", "/18446744073709551614-0.moved"}
+
+func (r *rig) flipByteOf(name string) {
+	f, err := r.fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
 	r.check(err)
 	_, err = f.WriteAt([]byte{0xff}, 45)
-	r.check(errors.Join(err, f.Close()))
-	if _, err := journal.Open(r.fs, "/", network.Genesis); err == nil || !strings.Contains(err.Error(), "damaged") {
-		t.Fatal("it has answered", err)
+	r.check(errors.Join(err, f.Sync(), f.Close()))
+}
+
+func TestDecisionsOutlastTheLossOfEachOfTheirFilesInTurn(t *testing.T) {
+	for harm, do := range map[string]func(r *rig, name string){
+		"deleted": func(r *rig, name string) { r.check(r.fs.Remove(name)) },
+		"damaged": (*rig).flipByteOf,
+		"stale":   func(r *rig, name string) { r.check(vfs.Copy(r.fs, "/old", name)) },
+	} {
+		r := newRig(t)
+		first := r.commit(r.next(block0, 1))
+		r.commit(r.settling(first))
+		r.check(vfs.Copy(r.fs, decisionsFiles[0], "/old"))
+		settled := r.commit(r.next(first, 1))
+		r.commit(r.settling(settled))
+		r.commit(r.next(settled, 1))
+		for _, name := range decisionsFiles {
+			do(r, name)
+			j, err := journal.Open(r.fs, "/", network.Genesis)
+			if r.check(err); j.State().Settled != settled.Ref() {
+				t.Fatalf("with %s %s, block %s is settled", name, harm, j.State().Settled)
+			}
+			r.crash()
+		}
+	}
+}
+
+func TestAJournalWithNoSoundCopyOfItsDecisionsIsRefused(t *testing.T) {
+	for _, deleted := range []bool{false, true} {
+		r := newRig(t)
+		r.commit(r.settling(r.commit(r.next(block0, 1))))
+		r.flipByteOf(decisionsFiles[0])
+		if r.flipByteOf(decisionsFiles[1]); deleted {
+			r.check(r.fs.Remove(decisionsFiles[0]))
+		}
+		if _, err := journal.Open(r.fs, "/", network.Genesis); err == nil || !strings.Contains(err.Error(), "damaged") {
+			t.Fatal("it has answered", err)
+		}
 	}
 }

@@ -61,9 +61,6 @@ func OpenSpoiled(fs vfs.FS, dir string, genesis *chain.Genesis) (*Journal, error
 		return nil, err
 	}
 	j, err := load(fs, dir, genesis, files)
-	if err == nil {
-		err = j.readDecisions()
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +70,9 @@ func OpenSpoiled(fs vfs.FS, dir string, genesis *chain.Genesis) (*Journal, error
 			return nil, err
 		}
 		j.newest = last.Blocks
+	}
+	if err := j.recoverDecisions(); err != nil {
+		return nil, err
 	}
 	// A crash may have left a name unsaved, and its blocks are about to be handed over.
 	return j, errors.Join(durable.SyncDir(fs, dir), durable.SyncDir(fs, fs.PathDir(dir)))
@@ -113,7 +113,7 @@ func listFiles(fs vfs.FS, dir string) (files []*file, _ error) {
 	names, err := fs.List(dir)
 	for _, name := range slices.Sorted(slices.Values(names)) {
 		f := &file{offsets: []int64{0}}
-		if _, err := fmt.Sscanf(name, fileName, &f.number, &f.height, &f.suffix); err == nil && name != decisionsName && (f.suffix == blocksSuffix || f.suffix == moveSuffix) {
+		if _, err := fmt.Sscanf(name, fileName, &f.number, &f.height, &f.suffix); err == nil && !slices.Contains(decisionsNames, name) && (f.suffix == blocksSuffix || f.suffix == moveSuffix) {
 			files = append(files, f)
 		}
 	}
