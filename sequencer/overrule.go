@@ -68,7 +68,7 @@ func (c commands) overrule(ctx context.Context, block chain.Hash) error {
 	}
 	c.cfg.Log.Warn("outweighing another signer's header, at the operator's word", "block", rival.Ref())
 	decisions := c.next.Decisions
-	decisions.Overruled, decisions.OverruledWeight = rival.Ref(), rival.Weight
+	decisions.Overruled, decisions.OverruledWeight = rival.Ref(), max(rival.Weight, decisions.OverruledWeight) // no block may have outweighed the last yet
 	return c.decide(ctx, decisions)
 }
 
@@ -105,7 +105,7 @@ func (c commands) findRival(ctx context.Context, block chain.Hash) (api.Tip, err
 	known := []api.Tip{status.Best}
 	if c.member != nil {
 		others, _ := c.member.log.Others()
-		for _, s := range others {
+		for _, s := range append(others, c.member.silentNodes.get()...) {
 			known = append(known, bestOf(s))
 		}
 	}

@@ -155,3 +155,17 @@ func TestASignerStopsAtAnInvalidBlockAndGivesThatUpUnlessItIsSettled(t *testing.
 		})
 	}
 }
+
+func TestTheNextBlockOutweighsEveryHeaderThatWasOverruled(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		fork := a.seal(1)
+		g.wantNodesAt(a.seal(2))
+		light, heavy := g.foreignChild(fork, 10), g.foreignChild(fork, 20)
+		a.hear([]*chain.Block{light})
+		b.hear([]*chain.Block{heavy})
+		g.wantStopAt(a, light.Header)
+		g.overrule(b, heavy.Header)
+		g.overrule(a, light.Header)
+		g.wantNodesAt(a.seal(1))
+	})
+}

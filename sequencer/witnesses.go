@@ -19,6 +19,7 @@ var errNoWitness = fmt.Errorf("%w: a majority of the group has restarted, so its
 // One of them must hear a node outside the group, however long that takes, unless they have never had such a peer, or none has restarted.
 func (m *member) checkWitnesses(status api.Status) error {
 	m.noteOwnNodes(status)
+	m.noteSilentNodes(status)
 	if !m.hearsPeers(status) && !(m.hasListened() && m.log.Released()) { // the machines that were given up may be among its pins
 		return fmt.Errorf("%w: a majority of the group has restarted or is silent, so its disks may be old, and the node has not been hearing its peers for %s; "+
 			"bring them back, take out a pin that is gone (tessel peers remove), or if no disk was restored, open with AllowIsolated", ErrNodeBehind, settleTime)
@@ -28,7 +29,7 @@ func (m *member) checkWitnesses(status api.Status) error {
 	}
 	others, majority := m.log.Others()
 	mayWait := m.mayWait()
-	if err := m.checkOtherNodes(status, others, mayWait); err != nil {
+	if err := m.checkOtherNodes(status, slices.Concat(others, m.silentNodes.get()), mayWait); err != nil {
 		return err
 	}
 	mostPeers := peerCount(status)

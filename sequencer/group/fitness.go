@@ -117,7 +117,7 @@ func (g *Group) standing() (own journal.Standing, unfit string) {
 	own, obstacle := f.own, f.obstacle
 	f.mu.Unlock()
 	bound, known := g.recovery.bound()
-	own.Current = known && g.replica.applied.Load() > bound.Index
+	own.Current = known && g.replica.moved.Load() > bound.Index
 	own.Released = !own.Current && g.recovery.released.Load()
 	own.Sequencers = lastKeys(g.cfg.Genesis.Sequencers)
 	err := errNoSequencer

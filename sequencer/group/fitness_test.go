@@ -28,6 +28,21 @@ func TestAGroupIsNotCurrentFromAMajoritysRestartUntilItsNextEntry(t *testing.T) 
 	}
 }
 
+// A leader commits an Overrule before it has checked its journal against the network.
+func TestDecisionsDoNotMakeARestartedMemberCurrent(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	c.commit(1)
+	c.kill(c.machines...)
+	c.start(c.machines...)
+	c.wantSettled(c.settleBlock(c.machines[0]), c.machines...)
+	for _, m := range c.machines {
+		if own, _ := m.group().standing(); own.Current {
+			t.Error("a member vouches for disks that may be old")
+		}
+	}
+}
+
 // While it catches up, its journal may end at a block that the group has since given up.
 func TestAStandbyThatHasRestartedIsNotCurrentThoughTheOthersAre(t *testing.T) {
 	c := runningCluster(t, 3)
