@@ -5,7 +5,7 @@
 ## How it showed
 
 A tester (a model) put back a test that had gone with [the choice of a branch](B1621-restore-loses-a-lighter-branch.md), and gave its lost branch the weight that it now has.
-A majority is restored. One member's node has the later blocks, and the others wait for those. That node then stops. The group signed rivals at once, 457 in a minute (simulated), though it had just named the block (P90).
+A majority is restored. One member's node has the later blocks, and the others wait for those. That node then stops. The group signed rivals at once, 457 in a minute (simulated), though it had just named the block (P90). Real processes did the same, in one run of one.
 
 ## Cause
 
@@ -19,6 +19,7 @@ It is kept in memory only. Once all members have restarted too, nobody knows of 
 ## Tests
 
 `TestAGroupKeepsWaitingForABranchWhoseOnlyNodeHasStopped` was seen to fail without the fix. `TestAGroupWaitsForNoBranchThatANodeHasStoppedShowing` holds the other side.
+With the fix real processes waited, and went on once the node was back, or after `overrule` (one run each).
 
 ## Cost
 
