@@ -1,9 +1,19 @@
 package sequencer_test
 
 import (
+	"errors"
+	"math/rand/v2"
+	"path"
+	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
@@ -45,4 +55,48 @@ func TestASignerKeepsAStateThatItCannotOpenUntilAnotherIsChecked(t *testing.T) {
 	if _, err := s.fs.Stat("state/kept"); err == nil {
 		t.Error("the old state still takes up the disk")
 	}
+}
+
+func TestASignerTakesBackAStateWhoseReadErrorsHavePassedAtAnyPowerCut(t *testing.T) {
+	testmark.Slow(t)
+	runRig(t, false, false, func(r *rig) {
+		r.check(r.Close())
+		disk := vfs.NewCrashableMem()
+		r.cfg.FS = disk
+		r.open()
+		r.node.final = r.sealBlocks(4).Height
+		r.Finalize(r.node.final)
+		last := r.sealBlocks(1)
+		r.check(r.Close())
+		r.cfg.Node = prunedNode{r.node} // so that the old state is the only way on
+		var mu sync.Mutex
+		var cuts []vfs.FS
+		random := rand.New(rand.NewPCG(1, 1))
+		failing := true
+		r.cfg.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			mu.Lock()
+			defer mu.Unlock()
+			_, notKept := disk.Stat("state/kept")
+			failing = failing && notKept != nil
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasPrefix(op.Path, "state") {
+				for _, percent := range []int{0, 50, 100} {
+					cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+				}
+			} else if ext := path.Ext(op.Path); failing && op.Kind == errorfs.OpFileReadAt && (ext == ".pages" || ext == ".mirror") {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		if _, err := r.tryOpen(r.cfg); !errors.Is(err, api.ErrPruned) {
+			r.Fatal("it has not gone over to an empty state:", err)
+		}
+		r.open()
+		mu.Lock()
+		made := slices.Clone(cuts)
+		mu.Unlock()
+		for _, r.cfg.FS = range made {
+			r.wantToOpenAt(last)
+		}
+		r.sealBlocks(1)
+	})
 }
