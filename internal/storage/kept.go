@@ -30,6 +30,7 @@ const (
 type kept struct {
 	block    chain.Ref // without a hash if it is incomplete or unread, and zero if not even its height is known
 	imported *statedb.Progress
+	unread   bool // a read error, which may pass, hides its height
 }
 
 func (d *OnDisk) path(dir string) string { return d.options.FS.PathJoin(d.options.Dir, dir) }
@@ -52,7 +53,7 @@ func (d *OnDisk) Kept() (chain.Ref, bool) {
 func (d *OnDisk) Replace() error {
 	d.swap.Lock()
 	defer d.swap.Unlock()
-	if old, _ := d.Kept(); d.using == replayDir && d.Head().Height >= max(old.Height, 1) { // it has come further, and so is the one to keep
+	if old := d.kept.Load(); d.using == replayDir && !old.unread && d.Head().Height >= max(old.block.Height, 1) { // it has come further, and so is the one to keep
 		if err := d.takeOver(); err != nil {
 			return err
 		}
@@ -96,8 +97,8 @@ func (d *OnDisk) writeUnfit() error {
 
 // passOver opens the replay in place of a state that cannot be opened, or is marked unfit.
 func (d *OnDisk) passOver() error {
-	_, height, _ := statedb.HeightOf(d.options.FS, d.options.Dir) // or else it is not known
-	d.kept.Store(&kept{block: chain.Ref{Height: height}})
+	_, height, unread := statedb.HeightOf(d.options.FS, d.options.Dir) // or else it is not known
+	d.kept.Store(&kept{block: chain.Ref{Height: height}, unread: unread != nil})
 	d.unfit = true
 	return d.openIn(replayDir)
 }

@@ -2,6 +2,9 @@ package storage
 
 import (
 	"errors"
+	"path"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -40,5 +43,29 @@ func TestAScanThatBeginsAmidTheSwapHoldsTheNewState(t *testing.T) {
 	}
 	if d.Finalize(6); d.Oldest() > 3 {
 		t.Error("finality has taken the held block")
+	}
+}
+
+func TestAReplayThatFailsDoesNotTakeThePlaceOfAStateWhoseReadErrorsMayPass(t *testing.T) {
+	disk := vfs.NewMem()
+	d, err := OpenState(statedb.Options{FS: disk, Dir: "state", Inline: true})
+	if err := errors.Join(err, applyEmptyBlocks(t, d, 9), d.Close()); err != nil {
+		t.Fatal(err)
+	}
+	failing := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isRead := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt; isRead && path.Dir(op.Path) == "state" && !strings.HasSuffix(op.Path, ".history") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	d, err = OpenState(statedb.Options{FS: failing, Dir: "state", Inline: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(applyEmptyBlocks(t, d, 2), d.Replace(), d.Close()); err != nil {
+		t.Error(err)
+	}
+	if _, height, err := statedb.HeightOf(disk, "state"); height != 9 {
+		t.Errorf("the state is at block %d: %v", height, err)
 	}
 }
