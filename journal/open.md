@@ -19,6 +19,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 |---|---|---|---|
 | [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
 | [B2100](bugs/B2100-engine-ahead-stops-a-restored-group.md) | If a forced certificate rules out the branch that a group's engines have followed, and they have no `BlockAt`, the group waits if they cannot `Restore` or its nodes have forgotten that branch. Give the engines `BlockAt`, or empty them. | partly open | P91 |
+| [B3244](bugs/B3244-replacement-outgrows-its-room.md) | If a replacement needs more disk than the old state's files take, a node on a nearly full disk stops with 73 instead of waiting. Nothing is lost. Free some disk, or run `tessel db reset`, as its message says. | open | 2: P13 |
 
 **These leave a node behind.**
 
@@ -60,6 +61,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1272](bugs/B1272-one-subnet-stalls-all-handshakes.md) | About 46,000 addresses in hundreds of subnets can keep every new inbound peer out. | partly open | P55 |
 | [B1760](bugs/B1760-siege-passes-the-memory-bound.md) | With the least `--memory`, on many starved cores, hostile peers and callers together can take a node a few MiB past its bound. | partly open | P50 |
 | [B1769](bugs/B1769-no-state-at-height-0.md) | A chain cannot begin with a state at height 0, or above height 2^52. Such a genesis is refused with the reason, so begin at height 1. | open | The contract's "any height" |
+| [B3245](bugs/B3245-cut-copy-of-the-manifest.md) | If a state's newest `.pages` or `.mirror` file loses only its last few kilobytes, no log says so. They hold a spare copy of the manifest, of which three others remain, and the next checkpoint writes it again. | open | 2: P13 |
 
 <!-- end of generated text -->
 

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -349,4 +351,25 @@ func TestAPowerCutAnywhereInAResetLosesNothingButTheState(t *testing.T) {
 		n.pass(time.Minute)
 		n.wantOneState()
 	}
+}
+
+// The old state has lost its buckets, so its files say too little of what a new one needs.
+func TestBugANodeStopsIfAReplacementOutgrowsTheRoomThatItHasFound(t *testing.T) {
+	testmark.KnownBug(t, "B3244")
+	n, _ := archive(t, 10)
+	for _, suffix := range []string{"manifest", ".spare", ".pages", ".mirror", ".extents", ".values"} {
+		n.removeAll(suffix)
+	}
+	n.damaged, n.free = true, func() int64 { return 1 << 20 }
+	n.fs = errorfs.Wrap(n.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasPrefix(op.Path, "state/replay/") && strings.HasSuffix(op.Path, ".extents") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	if err := n.boot(); err != nil {
+		t.Fatal(err)
+	}
+	n.pass(time.Minute)
+	n.wantWaitForRoom()
 }

@@ -729,6 +729,9 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3240](B3240-lost-key-holds-up-all-queries.md) | Callers of one lost key held up the queries for all others | fixed |
 | [B3241](B3241-scans-keep-a-replaced-state.md) | Scans kept a replaced state on disk for ever, or were ended by its swap | fixed |
 | [B3242](B3242-replay-refuses-below-the-kept-height.md) | A replay refused queries until the chain was as high as the state that it replaced | fixed |
+| [B3243](B3243-failed-replay-deletes-an-unread-state.md) | A replay that failed took the place of a state whose read errors might pass | fixed |
+| [B3244](B3244-replacement-outgrows-its-room.md) | A node stops, where it should wait, if a new state outgrows the room that it has found | open |
+| [B3245](B3245-cut-copy-of-the-manifest.md) | A cut into the last copy of the manifest in the pages is not reported | open |
 | [B3300](B3300-engine-without-block-zero.md) | An engine that gave the zero `Ref` for block 0 never built | fixed |
 | [B3301](B3301-certify-loses-its-cause.md) | `Certify` no longer told a program that its key was wrong | fixed |
 | [B3302](B3302-advice-that-halts-every-node.md) | A watcher's error advised a step that would halt every node | fixed |

@@ -371,3 +371,19 @@ func TestTheWayBackIsCheckedOnDiskThoughItsBlocksAreStillInMemory(t *testing.T) 
 		t.Errorf("the check gave %v, though no salvage can go back there", err)
 	}
 }
+
+func TestBugACutIntoTheLoggedCopyOfTheManifestIsNotReported(t *testing.T) {
+	testmark.KnownBug(t, "B3245")
+	fs, _ := closedState(t)
+	name := slices.Max(filesOf(t, fs, ".mirror"))
+	data, err := fs.UnsafeGetFileDataBuffer(name)
+	must(t, err)
+	data = slices.Clone(data[:len(data)-1])
+	f, err := fs.Create(name, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = f.Write(data)
+	must(t, errors.Join(err, f.Close()))
+	if s := openTiny(t, fs, 1<<20); s.Mended() == nil && s.Damage() == nil {
+		t.Error("nothing is reported")
+	}
+}
