@@ -4,7 +4,7 @@ A tester (a model) that wrote none of [the health rules](health.md) or [the hand
 
 ## What broke
 
-[B3220](bugs/B3220-void-copy-stops-a-group.md), [B3221](bugs/B3221-mistaken-keys-go-unnamed.md), [B3222](bugs/B3222-blocks-relayed-to-muted-peers.md), [B3223](bugs/B3223-stranger-raises-old-genesis.md) and [B3224](bugs/B3224-stopped-chain-asks-for-proofs.md). None lost data or gave a wrong answer. An archive that once pruned now has the finding `partial-archive`.
+[B3220](bugs/B3220-void-copy-stops-a-group.md), [B3221](bugs/B3221-mistaken-keys-go-unnamed.md), [B3222](bugs/B3222-blocks-relayed-to-muted-peers.md), [B3223](bugs/B3223-stranger-raises-old-genesis.md), [B3224](bugs/B3224-stopped-chain-asks-for-proofs.md) and [B3225](bugs/B3225-signer-clock-blamed-without-a-state.md). None lost data or gave a wrong answer. An archive that once pruned now has the finding `partial-archive`.
 
 ## What held
 

@@ -726,6 +726,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3222](B3222-blocks-relayed-to-muted-peers.md) | A node relayed every block to the peers that it had muted | fixed |
 | [B3223](B3223-stranger-raises-old-genesis.md) | One caller could make `old-genesis` a problem | fixed |
 | [B3224](B3224-stopped-chain-asks-for-proofs.md) | When the chain stopped, every node asked for a proof of freshness | fixed |
+| [B3225](B3225-signer-clock-blamed-without-a-state.md) | A node that was replacing its state blamed the signer's clock | fixed |
 | [B3240](B3240-lost-key-holds-up-all-queries.md) | Callers of one lost key held up the queries for all others | fixed |
 | [B3241](B3241-scans-keep-a-replaced-state.md) | Scans kept a replaced state on disk for ever, or were ended by its swap | fixed |
 | [B3242](B3242-replay-refuses-below-the-kept-height.md) | A replay refused queries until the chain was as high as the state that it replaced | fixed |

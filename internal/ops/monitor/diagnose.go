@@ -156,7 +156,7 @@ func clock(e evidence) *api.Finding {
 // may be a delay, unless a proof shows that the head was signed later.
 func signersClock(e evidence) *api.Finding {
 	off, direction := -e.dateAge(), "ahead"
-	if e.dateAge() > e.provedAge() {
+	if e.Chain.Mode == stages.Live && e.dateAge() > e.provedAge() { // a node without a state shows block 0 as its head
 		off, direction = e.dateAge()-e.provedAge(), "behind"
 	}
 	if off < wrongClock || e.peers() == 0 {

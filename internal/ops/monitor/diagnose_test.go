@@ -65,6 +65,9 @@ var ailments = []struct {
 		e.Peers.ClockOffset, e.Chain.ProvedFrom = time.Hour, e.At.Add(-20*time.Second)
 		e.headIs(time.Hour)
 	}},
+	{"", func(e *evidence) { // it is replacing its state, and shows block 0 meanwhile
+		e.Chain.Mode, e.Chain.Head, e.Chain.ProvedFrom = stages.Syncing, e.Genesis, e.At.Add(-20*time.Second)
+	}},
 	{"old-finality", func(e *evidence) { e.stale(view.OldFinality) }},
 	{"", func(e *evidence) { e.Chain.Underway[machine.Save] = e.At.Add(-time.Second) }},
 	{"slow-disk", func(e *evidence) { e.Chain.Underway[machine.Save] = e.At.Add(-hungDisk) }},
