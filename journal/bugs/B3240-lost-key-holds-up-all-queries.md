@@ -12,7 +12,7 @@ Up to 16 readers may wait for a patch, each for a second. The port has one to se
 
 ## Fix
 
-A reader gives up its worker for the wait, through `Selector.Idle`. That holds for queries, scans, chunks and the undo events of a subscription. In the same trial sound keys then took at most 0.1 s, as with no damage.
+A reader gives up its worker for the wait, through `Selector.Idle`. That holds for queries, scans, chunks and the undo events of a subscription. In the same trial sound keys then took at most 0.1 s.
 
 ## Tests
 
