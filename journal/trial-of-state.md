@@ -19,6 +19,7 @@ The rigs were those of `lab/outside`, with other faults. Clients checked every v
 | Trial | Result |
 |---|---|
 | Five storms of three nodes, with reorgs, stalls and `--state-history`. One had a moved chain and no archive | 2,640 bad sectors or bits in states and 252 in replays, 84 provoked replacements, 110 power cuts, 56 kills and 19 turns as `28fb20fa`. 296 patches ended, and 20 gave way to a salvage. 863,611 values were right, and `db check` found nothing after a last `--repair` |
+| One sector zeroed in 138 MB of buckets under a devnet's node | Patched in 16 ms, and live throughout |
 | Eight swaps under six callers | No refusal once the node was live |
 | A medium error under direct reads of a 584 MB state | Patched in 0.39 s |
 | Ten peers that forge chunks of unknown blocks, and 400 lost keys | Patched in 2 s with one honest peer. With none, the archive replayed after 10 s |
