@@ -232,6 +232,25 @@ func TestATransactionOutlastsAnElectionAndCountsAsItsSenders(t *testing.T) {
 	}
 }
 
+func TestATransactionIsNotSentAgainOnceItsWalletHasGoneOrItsOutcomeIsUnknown(t *testing.T) {
+	for _, verdict := range []*api.Error{api.ErrNotLive, api.ErrOutcomeUnknown} {
+		ctx, hangUp := context.WithCancel(t.Context())
+		var sends atomic.Int64
+		node := inbox.Handler{Accept: func(context.Context, []byte) error {
+			if sends.Add(1); verdict == api.ErrNotLive {
+				hangUp()
+			}
+			return verdict
+		}}
+		proxy, err := NewProxy(ProxyConfig{Node: client.New(serve(t, node)), HTTP: newProxyRig(t).cfg.HTTP})
+		check(t, err)
+		_, err = proxy.send(ctx, call{Method: sendMethod, Params: encode([]any{transfer(0)})}, time.Now())
+		if hangUp(); err == nil || sends.Load() != 1 {
+			t.Errorf("after %q it was sent %d times: %v", verdict, sends.Load(), err)
+		}
+	}
+}
+
 func TestAClientThatHasNotCaughtUpIsNotRead(t *testing.T) {
 	r := newProxyRig(t)
 	r.catchingUp.Store(true)

@@ -22,8 +22,20 @@ import (
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
-// errNonceTaken begins with geth's words, which wallets know.
-var errNonceTaken = errors.New(nonceTooLow + ": a transaction that a reorg has removed has this nonce, and goes first")
+// clientTimedOut is geth's code for a call that has taken too long.
+const clientTimedOut = -32002
+
+var (
+	// errNonceTaken begins with geth's words, which wallets know.
+	errNonceTaken  = errors.New(nonceTooLow + ": a transaction that a reorg has removed has this nonce, and goes first")
+	errSenderWaits = api.ErrNotLive.With("this sender's earlier transactions have yet to come back after a reorg")
+)
+
+// isRefusal reports whether an error is the client's verdict on a transaction.
+func isRefusal(err error) bool {
+	answer, ok := errors.AsType[rpc.Error](err)
+	return ok && answer.ErrorCode() != clientTimedOut
+}
 
 // RequeueConfig says whose transactions a Requeue keeps.
 type RequeueConfig struct {
@@ -87,16 +99,28 @@ func (q *Requeue) Accept(ctx context.Context, raw []byte) error {
 	return q.copyToMajority(lead.Term, raw)
 }
 
-// admit puts a transaction into the pool, unless a saved one is about to spend its nonce. It reports whether that is the same one.
+// admit puts a transaction into the pool, unless a removed one is about to spend its nonce. It reports whether that is the same one.
+// It takes none while its sender's saved ones wait, since the pool would see a gap, and silently drop all but a few.
 func (q *Requeue) admit(ctx context.Context, raw []byte) (saved bool, _ error) {
 	if t, ok := decodeTransaction(raw); ok {
-		if first := q.backlog().at(t.slot); first != nil && first.Hash() == t.Hash() {
+		waiting := q.backlog()
+		if first := waiting.at(t.slot); first != nil && first.Hash() == t.Hash() {
 			return true, nil
 		} else if first != nil {
 			return false, errNonceTaken
+		} else if last, ok := waiting.lastOf(t.sender); ok {
+			if next, err := q.client.nonceOf(ctx, t.sender); err != nil || next <= last {
+				return false, errSenderWaits
+			}
 		}
 	}
 	return false, q.putInPool(ctx, raw)
+}
+
+func (e Engine) nonceOf(ctx context.Context, sender common.Address) (uint64, error) {
+	var nonce hexutil.Uint64
+	err := e.call(ctx, &nonce, nonceMethod, sender, rpc.LatestBlockNumber)
+	return uint64(nonce), err
 }
 
 func (q *Requeue) putInPool(ctx context.Context, raw []byte) error {
@@ -130,16 +154,21 @@ func (q *Requeue) saveAtMajority(ctx context.Context, to uint64) error {
 	if err != nil {
 		return err
 	}
+	if err := q.addWithPool(ctx, blocks, head.number); err != nil {
+		return err
+	}
+	return q.withMajority(ctx, q.exchangeWith)
+}
+
+// addWithPool saves a branch, and what waits in the pool at its head.
+func (q *Requeue) addWithPool(ctx context.Context, blocks removedBlocks, head uint64) error {
 	pool, err := q.readPool(ctx)
 	if err != nil {
 		return err
 	} else if len(pool) > 0 {
-		blocks = append(blocks, removedBlock{ID: removedID{Source: fromPool, Number: head.number, Hash: crypto.Keccak256Hash(pool...)}, Transactions: pool})
+		blocks = append(blocks, removedBlock{ID: removedID{Source: fromPool, Number: head, Hash: crypto.Keccak256Hash(pool...)}, Transactions: pool})
 	}
-	if err := q.add(q.snapshot().nextBranch(blocks)); err != nil {
-		return err
-	}
-	return q.withMajority(ctx, q.exchangeWith)
+	return q.add(q.snapshot().nextBranch(blocks))
 }
 
 // Save is called before the client loses its blocks above one number, of which those up to another were committed.
@@ -149,8 +178,8 @@ func (q *Requeue) Save(ctx context.Context, to, committed uint64) error {
 	if err != nil {
 		return err
 	}
-	if saved := q.snapshot(); slices.ContainsFunc(blocks, saved.lacksHash) {
-		if err := q.add(saved.nextBranch(blocks)); err != nil {
+	if slices.ContainsFunc(blocks, q.snapshot().lacksHash) {
+		if err := q.addWithPool(ctx, blocks, committed); err != nil {
 			return err
 		}
 	}

@@ -1,8 +1,8 @@
 package engineapi
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -11,23 +11,23 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
-	"github.com/ethereum/go-ethereum/rpc"
 )
 
 // maxDropped is how many transactions one block may find that it cannot execute. Each takes up to a dozen trial builds.
 const maxDropped = 16
 
-// backlog is the removed transactions that may still need a block, in order, with one for each slot.
+// backlog is the saved transactions that may still need a block.
 type backlog struct {
 	mu     sync.Mutex
-	order  []*removedTransaction
+	order  []*removedTransaction // those of blocks, with one for each slot
 	bySlot map[slot]*removedTransaction
+	pooled []*removedTransaction     // those of pools, by nonce, in every version
+	last   map[common.Address]uint64 // each sender's highest nonce in either
 }
 
 type removedTransaction struct {
 	transaction
-	raw    hexutil.Bytes
-	source source
+	raw hexutil.Bytes
 }
 
 // newBacklog takes each slot's version from the latest branch. It leaves out what no sender has signed,
@@ -36,14 +36,38 @@ func newBacklog(saved removedBlocks) *backlog {
 	b := &backlog{bySlot: map[slot]*removedTransaction{}}
 	for _, block := range saved {
 		for _, raw := range block.Transactions {
-			if t, ok := decodeTransaction(raw); ok && b.bySlot[t.slot] == nil {
-				b.bySlot[t.slot] = &removedTransaction{t, raw, block.ID.Source}
+			if t, ok := decodeTransaction(raw); !ok || b.bySlot[t.slot] != nil {
+				continue
+			} else if block.ID.Source == fromPool {
+				b.pooled = append(b.pooled, &removedTransaction{t, raw})
+			} else {
+				b.bySlot[t.slot] = &removedTransaction{t, raw}
 				b.order = append(b.order, b.bySlot[t.slot])
 			}
 		}
 	}
+	slices.SortStableFunc(b.pooled, func(x, y *removedTransaction) int { return cmp.Compare(x.nonce, y.nonce) })
 	b.remove(func(t *removedTransaction) bool { return t.Type() == types.BlobTxType })
 	return b
+}
+
+func (b *backlog) isEmpty() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(b.last) == 0
+}
+
+func (b *backlog) lastOf(sender common.Address) (nonce uint64, ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	nonce, ok = b.last[sender]
+	return nonce, ok
+}
+
+func (b *backlog) ofPools() []*removedTransaction {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.pooled)
 }
 
 func (b *backlog) at(s slot) *removedTransaction {
@@ -61,6 +85,10 @@ func (b *backlog) remove(gone func(*removedTransaction) bool) {
 		}
 		return b.bySlot[t.slot] == nil
 	})
+	b.pooled, b.last = slices.DeleteFunc(b.pooled, gone), map[common.Address]uint64{}
+	for _, t := range slices.Concat(b.order, b.pooled) {
+		b.last[t.sender] = max(b.last[t.sender], t.nonce)
+	}
 }
 
 // first returns up to so many, which after the first have so many bytes at most.
@@ -77,7 +105,8 @@ func (b *backlog) first(count, bytes int) (some []*removedTransaction) {
 }
 
 // Build has the client build the next block from removed transactions, with at most so many bytes of them. It does not
-// move the client's head, which must be the parent. The result is nil if none waits: then build from the pool.
+// move the client's head, which must be the parent, and which its pool must have seen. After those of blocks come
+// those that were in the pool. The result is nil if none waits: then build from the pool.
 //
 // A block ends before a transaction that lacks room, or that bids less than the base fee. So it may be empty, which lowers that fee.
 // A transaction that cannot be executed for any other reason is dropped, with its sender's later ones.
@@ -86,7 +115,7 @@ func (q *Requeue) Build(ctx context.Context, parent common.Hash, attributes engi
 		return nil, err
 	}
 	waiting := q.backlog()
-	if waiting.first(1, 0) == nil {
+	if waiting.isEmpty() {
 		return nil, nil
 	}
 	trial := trial{q.client, parent, attributes}
@@ -96,8 +125,10 @@ func (q *Requeue) Build(ctx context.Context, parent common.Hash, attributes engi
 	}
 	for dropped := 0; dropped < maxDropped; dropped++ {
 		some, err := trial.candidates(ctx, waiting, built.ExecutionPayload, maxBytes)
-		if err != nil || some == nil {
+		if err != nil {
 			return nil, err
+		} else if some == nil {
+			return q.returnToPool(ctx, waiting, trial, built.ExecutionPayload, maxBytes)
 		}
 		var refusal error
 		if built, refusal, err = trial.longest(ctx, some); err != nil || refusal == nil {
@@ -109,12 +140,56 @@ func (q *Requeue) Build(ctx context.Context, parent common.Hash, attributes engi
 		if lacksRoom || next.GasFeeCapIntCmp(block.BaseFeePerGas) < 0 {
 			break
 		}
-		if next.source == fromBlock { // or it is still in the pool, if it is of any use
-			q.cfg.Log.Warn("dropping a removed transaction, and its sender's later ones", "hash", next.Hash(), "error", refusal)
-		}
+		q.cfg.Log.Warn("dropping a removed transaction, and its sender's later ones", "hash", next.Hash(), "error", refusal)
 		waiting.remove(func(t *removedTransaction) bool { return t.sender == next.sender && t.nonce >= next.nonce })
 	}
 	return built, nil
+}
+
+// returnToPool leaves it to the pool to choose between versions, and to hold those that cannot go in yet.
+// It builds one block of the others, if there are any, since the pool may not offer them at once.
+func (q *Requeue) returnToPool(ctx context.Context, waiting *backlog, trial trial, block *engine.ExecutableData, maxBytes int) (*engine.ExecutionPayloadEnvelope, error) {
+	pooled := waiting.ofPools()
+	nonces, err := q.client.noncesOf(ctx, pooled)
+	if err != nil {
+		return nil, err
+	}
+	var raws [][]byte
+	for _, t := range pooled {
+		if t.nonce >= nonces[t.sender] {
+			raws = append(raws, t.raw)
+		}
+	}
+	if err := q.fillPool(ctx, raws); err != nil {
+		return nil, err
+	}
+	held, err := q.heldInPool(ctx)
+	if err != nil {
+		return nil, err
+	}
+	waiting.remove(func(*removedTransaction) bool { return true })
+	var next []*removedTransaction
+	for _, t := range pooled {
+		if held[string(t.raw)] && t.nonce == nonces[t.sender] && t.GasFeeCapIntCmp(block.BaseFeePerGas) >= 0 && len(t.raw) <= maxBytes {
+			next, nonces[t.sender], maxBytes = append(next, t), t.nonce+1, maxBytes-len(t.raw)
+		}
+	}
+	built, _, err := trial.longest(ctx, next)
+	if err != nil || len(built.ExecutionPayload.Transactions) == 0 {
+		return nil, err
+	}
+	return built, nil
+}
+
+// noncesOf gives the nonce that each sender has at the client's head.
+func (e Engine) noncesOf(ctx context.Context, some []*removedTransaction) (_ map[common.Address]uint64, err error) {
+	nonces := map[common.Address]uint64{}
+	for _, t := range some {
+		if _, known := nonces[t.sender]; !known && err == nil {
+			nonces[t.sender], err = e.nonceOf(ctx, t.sender)
+		}
+	}
+	return nonces, err
 }
 
 // trial builds blocks on one parent, of just the transactions that it is given.
@@ -137,7 +212,7 @@ func (t trial) build(ctx context.Context, transactions []*removedTransaction) (b
 func (t trial) longest(ctx context.Context, some []*removedTransaction) (built *engine.ExecutionPayloadEnvelope, refusal, _ error) {
 	for good, bad, count := -1, len(some)+1, len(some); bad-good > 1; count = (good + bad) / 2 {
 		tried, err := t.build(ctx, some[:count])
-		if _, refused := errors.AsType[rpc.Error](err); refused && count > 0 {
+		if isRefusal(err) && count > 0 {
 			bad, refusal = count, err
 		} else if err != nil {
 			return nil, nil, err
@@ -148,31 +223,15 @@ func (t trial) longest(ctx context.Context, some []*removedTransaction) (built *
 	return built, refusal, nil
 }
 
-// candidates returns as many of a backlog's first as might fit in a block. It removes those whose nonces the parent's
-// chain has spent. It leaves to the pool those of the pool that could not go in yet, since anyone can make thousands of them.
+// candidates returns as many of a backlog's first as might fit in a block. It removes those whose nonces the parent's chain has spent.
 func (t trial) candidates(ctx context.Context, waiting *backlog, block *engine.ExecutableData, maxBytes int) ([]*removedTransaction, error) {
-	nonces := map[common.Address]uint64{}
 	for {
 		some := waiting.first(int(block.GasLimit/params.TxGas), maxBytes)
-		stuck, next := map[slot]bool{}, map[common.Address]uint64{}
-		isGone := func(each *removedTransaction) bool { return each.nonce < nonces[each.sender] || stuck[each.slot] }
-		for _, each := range some {
-			if _, known := nonces[each.sender]; !known {
-				var nonce hexutil.Uint64
-				if err := t.client.call(ctx, &nonce, nonceMethod, each.sender, t.parent); err != nil {
-					return nil, err
-				}
-				nonces[each.sender] = uint64(nonce)
-			}
-			if each.source == fromPool && (each.nonce > max(next[each.sender], nonces[each.sender]) || each.GasFeeCapIntCmp(block.BaseFeePerGas) < 0) {
-				stuck[each.slot] = true
-			} else {
-				next[each.sender] = each.nonce + 1
-			}
+		nonces, err := t.client.noncesOf(ctx, some)
+		isSpent := func(each *removedTransaction) bool { return each.nonce < nonces[each.sender] }
+		if err != nil || !slices.ContainsFunc(some, isSpent) {
+			return some, err
 		}
-		if !slices.ContainsFunc(some, isGone) {
-			return some, nil
-		}
-		waiting.remove(isGone)
+		waiting.remove(isSpent)
 	}
 }

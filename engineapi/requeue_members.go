@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/rlp"
-	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/sequencer/journal"
@@ -176,25 +175,29 @@ func (q *Requeue) hasGathered(lead journal.Lead) bool {
 
 // fillPool offers the client those that it lacks. It may refuse any.
 func (q *Requeue) fillPool(ctx context.Context, raws [][]byte) error {
-	own, err := q.readPool(ctx)
+	known, err := q.heldInPool(ctx)
 	if err != nil {
 		return err
-	}
-	known := map[string]bool{}
-	for _, raw := range own {
-		known[string(raw)] = true
 	}
 	for _, raw := range raws {
 		if known[string(raw)] {
 			continue
 		}
 		known[string(raw)] = true
-		_, err := q.admit(ctx, raw)
-		if _, refused := errors.AsType[rpc.Error](err); err != nil && !refused && err != errNonceTaken {
+		if err := q.putInPool(ctx, raw); err != nil && !isRefusal(err) {
 			return err
 		}
 	}
 	return nil
+}
+
+func (q *Requeue) heldInPool(ctx context.Context) (map[string]bool, error) {
+	raws, err := q.readPool(ctx)
+	held := map[string]bool{}
+	for _, raw := range raws {
+		held[string(raw)] = true
+	}
+	return held, err
 }
 
 // othersNeeded is how many other members make a majority with this one.

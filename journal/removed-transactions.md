@@ -26,7 +26,8 @@ With real processes, a tester (a model) got the second and the third in three tr
 - **The pool is part of what a reorg removes.** It drops a waiting transaction whose sender's money is gone for a moment ([B3041](bugs/B3041-the-example-empties-its-pool.md)).
 - **A wallet is given a spent nonce just after a reorg.** The pool would take that transaction, and the removed one would then beat it. So the leader rejects it.
 - **A replaced leader can still reach a standby** after the new one has read that standby's pool. So a copy and a request for the pool each carry their term, as Raft's messages do.
-- **Anyone can fill a pool with transactions that cannot go in.** Finding each by trial would have held up dozens of blocks, so those with a gap or a low bid are left to the pool unseen.
+- **Anyone can fill a pool with transactions that cannot go in.** Finding each by trial would have held up dozens of blocks, so those with a gap or a low bid are left to the pool unseen. That lost some, and revived others, so now [all go back into the pool](bugs/B3281-a-saved-pool-beats-a-later-cancellation.md).
+- **A pool silently drops what waits behind a removed transaction,** so [such a sender is held back](bugs/B3280-payments-behind-removed-ones-are-dropped.md).
 - **The client does not say which transaction of a list it refuses.** `Build` bisects, and reads the cause from the block before it, not from the error's words.
 
 ## Measured

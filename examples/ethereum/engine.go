@@ -121,6 +121,9 @@ func (e *engine) buildNext(ctx context.Context, from *engineapi.Requeue) (*types
 	if e.chain.Config().IsCancun(new(big.Int).Add(parent.Number, common.Big1), attributes.Timestamp) {
 		attributes.BeaconRoot = new(common.Hash)
 	}
+	if err := e.backend.TxPool().Sync(); err != nil { // since the last block may be only a moment old
+		return nil, err
+	}
 	built, err := from.Build(ctx, parent.Hash(), attributes, chain.MaxPayloadBytes) // gasLimit leaves room for the diff
 	if err != nil {
 		return nil, err
@@ -167,6 +170,12 @@ func (e *engine) rewind(number, committed uint64) error {
 	var uncommitted types.Transactions
 	for n := committed + 1; n <= head; n++ {
 		uncommitted = append(uncommitted, e.chain.GetBlockByNumber(n).Transactions()...)
+	}
+	pending, queued := e.backend.TxPool().Content()
+	for _, part := range []map[common.Address][]*types.Transaction{pending, queued} {
+		for _, later := range part { // since the pool is about to see a gap before these, and keep only 64
+			uncommitted = append(uncommitted, later...)
+		}
 	}
 	// The beacon calls every 32nd block final, and those up to it are soon frozen. Only SetHead takes them back.
 	err := errors.Join(e.chain.SetHead(number), e.backend.TxPool().Sync())
