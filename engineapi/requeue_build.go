@@ -147,7 +147,7 @@ func (q *Requeue) Build(ctx context.Context, parent common.Hash, attributes engi
 }
 
 // returnToPool leaves it to the pool to choose between versions, and to hold those that cannot go in yet.
-// It builds one block of the others, if there are any, since the pool may not offer them at once.
+// It builds blocks of the others until none is left. Their senders wait for that, since the standbys' pools may lack them.
 func (q *Requeue) returnToPool(ctx context.Context, waiting *backlog, trial trial, block *engine.ExecutableData, maxBytes int) (*engine.ExecutionPayloadEnvelope, error) {
 	pooled := waiting.ofPools()
 	nonces, err := q.client.noncesOf(ctx, pooled)
@@ -167,7 +167,6 @@ func (q *Requeue) returnToPool(ctx context.Context, waiting *backlog, trial tria
 	if err != nil {
 		return nil, err
 	}
-	waiting.remove(func(*removedTransaction) bool { return true })
 	var next []*removedTransaction
 	for _, t := range pooled {
 		if held[string(t.raw)] && t.nonce == nonces[t.sender] && t.GasFeeCapIntCmp(block.BaseFeePerGas) >= 0 && len(t.raw) <= maxBytes {
@@ -175,10 +174,11 @@ func (q *Requeue) returnToPool(ctx context.Context, waiting *backlog, trial tria
 		}
 	}
 	built, _, err := trial.longest(ctx, next)
-	if err != nil || len(built.ExecutionPayload.Transactions) == 0 {
-		return nil, err
+	if err != nil || len(built.ExecutionPayload.Transactions) > 0 {
+		return built, err
 	}
-	return built, nil
+	waiting.remove(func(*removedTransaction) bool { return true })
+	return nil, nil
 }
 
 // noncesOf gives the nonce that each sender has at the client's head.

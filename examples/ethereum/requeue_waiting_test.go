@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -164,4 +165,48 @@ func TestAClientThatTimesOutHasNoRemovedTransactionDropped(t *testing.T) {
 		t.Error("a block was built")
 	}
 	b.expectNext(2, old...)
+}
+
+func TestNoHashIsGivenForWhatTheStandbysWouldDropBehindThePoolOfAReorg(t *testing.T) {
+	all := newBuilders(t, 3)
+	leader, standbys := all[0], all[1:]
+	leader.accept(pay(0, 0, payee, 1, 1))
+	leader.advance(1, standbys...)
+	var overABlock types.Transactions
+	for nonce := range uint64(500) {
+		overABlock = append(overABlock, pay(0, 1+nonce, payee, 1, 1))
+	}
+	leader.check(errors.Join(leader.backend.TxPool().Add(overABlock, true)...)) // of which a standby keeps too few to matter
+	leader.check(errors.Join(leader.unwind(0), standbys[0].goBack(0), standbys[1].goBack(0)))
+	leader.advance(2, standbys...)
+	next := uint64(1 + len(overABlock))
+	for last := next + overQueued; next < last && leader.offer(pay(0, next, payee, 1, 1)) == nil; {
+		next++
+	}
+	leader.cutOff.Store(true)
+	standbys[0].lead()
+	standbys[0].advance(3)
+	standbys[0].expectNonce(0, next)
+}
+
+func TestInAGroupOfFiveAnyThreeHaveWhatWasAcceptedOrRemoved(t *testing.T) {
+	all := newBuilders(t, 5)
+	cutOff := func(members ...int) {
+		for i, member := range all {
+			member.cutOff.Store(slices.Contains(members, i))
+		}
+	}
+	removed, accepted := pay(0, 0, payee, 1, 1), pay(1, 0, payee, 1, 2)
+	cutOff(3, 4)
+	all[0].accept(removed)
+	all[0].advance(1)
+	if cutOff(2, 3, 4); all[0].unwind(0) == nil {
+		t.Fatal("two of five unwound the chain")
+	}
+	cutOff(3, 4)
+	all[0].check(all[0].unwind(0))
+	all[0].accept(accepted)
+	cutOff(0, 1)
+	all[4].lead()
+	all[4].expectNext(2, removed.Hash(), accepted.Hash())
 }

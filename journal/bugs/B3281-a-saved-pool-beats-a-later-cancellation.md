@@ -16,7 +16,7 @@ The backlog treated a pool's transactions like a block's, as if their place were
 
 ## Fix
 
-Only a block's transaction holds a nonce, or counts as accepted for being saved. Once those are back, `Build` returns all saved versions to the pool, and builds one block of those that the pool holds and that can go in. A new leader offers its pool all that the others have.
+Only a block's transaction holds a nonce, or counts as accepted for being saved. Once those are back, `Build` returns all saved versions to the pool, and builds blocks of those that the pool holds and that can go in. A new leader offers its pool all that the others have.
 
 Building nothing, and leaving them all to the pool, was tried first. geth does not promote a transaction that arrives just as its pool is reset, so in 2 of about 20 runs one came a block late.
 
