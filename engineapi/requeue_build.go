@@ -34,7 +34,12 @@ type removedTransaction struct {
 // and blob transactions, whose blobs are in no block.
 func newBacklog(saved removedBlocks) *backlog {
 	b := &backlog{bySlot: map[slot]*removedTransaction{}}
-	for _, block := range saved {
+	seen := map[common.Hash]bool{}
+	for _, block := range saved.parentsFirst() {
+		if seen[block.ID.Hash] { // which spares checking its signatures again
+			continue
+		}
+		seen[block.ID.Hash] = true
 		for _, raw := range block.Transactions {
 			if t, ok := decodeTransaction(raw); !ok || b.bySlot[t.slot] != nil {
 				continue

@@ -68,6 +68,26 @@ func (saved removedBlocks) nextBranch(blocks removedBlocks) removedBlocks {
 	return blocks
 }
 
+// parentsFirst repeats before each branch those of its ancestors that only earlier branches have. An unwind that
+// was refused leaves a branch too, so the latest may be just the top of what has been removed.
+func (saved removedBlocks) parentsFirst() (ordered removedBlocks) {
+	for i, first := range saved {
+		if i == 0 || saved[i-1].ID.Branch != first.ID.Branch {
+			hasIt := map[uint64]bool{}
+			for _, b := range saved[i:] {
+				hasIt[b.ID.Branch] = hasIt[b.ID.Branch] || b.ID.Hash == first.ID.Hash
+			}
+			below := slices.DeleteFunc(slices.Clone(saved[i:]), func(b removedBlock) bool {
+				return b.ID.Source != fromBlock || !hasIt[b.ID.Branch] || b.ID.Number >= first.ID.Number
+			})
+			slices.SortStableFunc(below, func(a, b removedBlock) int { return cmp.Compare(a.ID.Number, b.ID.Number) })
+			ordered = append(ordered, below...)
+		}
+		ordered = append(ordered, first)
+	}
+	return ordered
+}
+
 func (saved removedBlocks) with(more removedBlocks) removedBlocks {
 	all := slices.Concat(saved, more)
 	slices.SortStableFunc(all, func(a, b removedBlock) int { return a.ID.compare(b.ID) })

@@ -210,3 +210,19 @@ func TestInAGroupOfFiveAnyThreeHaveWhatWasAcceptedOrRemoved(t *testing.T) {
 	all[4].lead()
 	all[4].expectNext(2, removed.Hash(), accepted.Hash())
 }
+
+func TestUnwindsThatWereRefusedPutNoBlockBeforeItsParent(t *testing.T) {
+	b := newBuilders(t, 1)[0]
+	var old []common.Hash
+	for nonce := range uint64(3) {
+		b.accept(pay(0, nonce, payee, 1, 1))
+		old = append(old, b.advance(1)...)
+	}
+	for to := range uint64(3) {
+		if b.requeue.Load().Unwind(t.Context(), to, func() error { return errors.New("the block is settled") }) == nil {
+			t.Fatal("the refusal was not passed on")
+		}
+	}
+	b.check(b.goBack(0))
+	b.expectNext(2, old...)
+}
