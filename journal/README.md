@@ -116,6 +116,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [browser-verifier.md](browser-verifier.md) | Verifying reads in a browser, and why npm's ICS-23 library cannot |
 | [execution-clients.md](execution-clients.md) | Feeding a stock geth through the Engine API, and what killing it showed |
 | [removed-transactions.md](removed-transactions.md) | Why followers keep no transaction, and how signers offer removed ones again |
+| [trial-of-wallets.md](trial-of-wallets.md) | Wallets against real signers under reorgs, kills and full disks, and five ways to lose a payment |
 | [second-client.md](second-client.md) | What writing a client from the specification alone found |
 | **The code** | |
 | [structure.md](structure.md) | Splitting the stages, and showing that nothing else changed |

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A tester (a model) ran wallets against real processes, before any release. After a reorg of 30 blocks, six senders that count their own nonces never had another payment in a block. Of 6,064 with a hash, 3,270 were lost or stuck behind a lost one.
+A tester (a model) ran [wallets against real processes](../trial-of-wallets.md), before any release. After a reorg of 30 blocks, six senders that count their own nonces never had another payment in a block. Of 6,064 with a hash, 3,270 were lost or stuck behind a lost one.
 
 ## Cause
 

@@ -733,6 +733,11 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3243](B3243-failed-replay-deletes-an-unread-state.md) | A replay that failed took the place of a state whose read errors might pass | fixed |
 | [B3244](B3244-replacement-outgrows-its-room.md) | A node stops, where it should wait, if a new state outgrows the room that it has found | open |
 | [B3245](B3245-cut-copy-of-the-manifest.md) | A cut into the last copy of the manifest in the pages is not reported | open |
+| [B3280](B3280-payments-behind-removed-ones-are-dropped.md) | After a reorg a busy sender's new payments got hashes, and were dropped | fixed |
+| [B3281](B3281-a-saved-pool-beats-a-later-cancellation.md) | A payment that an unwind had saved from the pool beat its later cancellation | fixed |
+| [B3282](B3282-going-back-drops-waiting-transactions.md) | Accepted transactions that waited in the pool were lost when the engine went back | fixed |
+| [B3283](B3283-a-timeout-drops-a-removed-transaction.md) | A client that timed out had a removed transaction dropped | fixed |
+| [B3284](B3284-refused-unwinds-reorder-blocks.md) | After unwinds that were refused, a later reorg dropped removed transactions | fixed |
 | [B3300](B3300-engine-without-block-zero.md) | An engine that gave the zero `Ref` for block 0 never built | fixed |
 | [B3301](B3301-certify-loses-its-cause.md) | `Certify` no longer told a program that its key was wrong | fixed |
 | [B3302](B3302-advice-that-halts-every-node.md) | A watcher's error advised a step that would halt every node | fixed |
