@@ -717,6 +717,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3084](B3084-wrong-clock-makes-a-fleet-stale.md) | One wrong clock at the signer made every node stale, and `doctor` blamed the wrong thing | fixed |
 | [B3085](B3085-three-folded-branches-pass-their-bound.md) | Three branches of a folded chain pass the bound on headers in memory | fixed |
 | [B3120](B3120-bad-sector-takes-a-node-off-the-tip.md) | One bad sector takes a running node off the tip | fixed |
+| [B3160](B3160-follower-sleeps-through-the-end.md) | The storm blamed a node for a follower's own sleep | fixed |
 | [B3200](B3200-only-witness-stops.md) | A restored group forgot a confirmed block when the only node that had it stopped | fixed |
 | [B3201](B3201-overrule-ends-the-doubt.md) | One `overrule` ended every check of a restored group | fixed |
 | [B3202](B3202-second-overrule-lowers-the-weight.md) | A second `overrule` undid the first | fixed |

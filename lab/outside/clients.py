@@ -196,8 +196,9 @@ def hear_changes(record, name, ip):
         time.sleep(0.05)
 
 
-def follow(record, id, callers, genesis, rand):
-    """Follows the changes from block 0, on one node after another, as docs/rpc.md says to. The last follower names no final block."""
+def follow(record, id, callers, genesis, rand, ending):
+    """Follows the changes from block 0, on one node after another, as docs/rpc.md says to. The last follower names no final block.
+    One that is slow on purpose stops that for the last seconds, in which the node owes it the tip."""
     named = id < FOLLOWERS - 1
     applied, final, selected = [genesis], {"height": 0, "hash": genesis}, FILTERS[id % len(FILTERS)]
     while True:
@@ -221,11 +222,11 @@ def follow(record, id, callers, genesis, rand):
                         del applied[:applied.index(c["finalized"]["hash"])]
                     if time.time() > leave:
                         break
-                    time.sleep(0.3 * slow)
+                    time.sleep(0.3 * (slow and not (ending and ending.is_set())))
         time.sleep(0.05)
 
 
-def run(record, share, shares, nodes, genesis, args, stop):
+def run(record, share, shares, nodes, genesis, args, stop, ending=None):
     """One of several processes. Nodes maps names to addresses."""
     def seeded(*words):
         return random.Random(repr((args.seed, *words)))
@@ -238,7 +239,7 @@ def run(record, share, shares, nodes, genesis, args, stop):
         if getattr(args, "timely", False):
             background(hear_changes, record, name, ip)
     for id in range(share, FOLLOWERS, shares):
-        background(follow, record, id, everywhere(), genesis, seeded("follower", id))
+        background(follow, record, id, everywhere(), genesis, seeded("follower", id), ending)
     background(roam, everywhere(), seeded("roamer", share))
     for i in range(share, args.floods, shares):
         background(flood, everywhere(), seeded("flood", i))

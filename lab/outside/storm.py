@@ -575,7 +575,7 @@ class Storm:
         self.nodes = [self.source] + [Node(self, f"n{i + 1}", i + 1, *role) for i, role in enumerate(self.ROLES[:args.nodes - 1])]
         for i, node in enumerate(self.nodes[1:], 1):
             node.parent = self.nodes[(0 if i == 1 else 1 if i <= 4 else 4) * args.tree]
-        self.stop_clients, self.chain = multiprocessing.Event(), self.new_chain()
+        self.ending, self.stop_clients, self.chain = multiprocessing.Event(), multiprocessing.Event(), self.new_chain()
 
     def new_chain(self, kind=Chain):
         with open(self.genesis, "w") as f:
@@ -585,7 +585,7 @@ class Storm:
     def start_clients(self):
         for share in range(2):
             addresses, genesis = {n.name: n.ip for n in self.nodes}, hexed(self.chain.tip.ancestor(0).hash)
-            multiprocessing.get_context("fork").Process(target=clients.run, daemon=True, args=(self.record, share, 2, addresses, genesis, self.args, self.stop_clients)).start()
+            multiprocessing.get_context("fork").Process(target=clients.run, daemon=True, args=(self.record, share, 2, addresses, genesis, self.args, self.stop_clients, self.ending)).start()
 
     def each(self, work):
         def guarded(node):
@@ -636,6 +636,7 @@ class Storm:
         self.all(lambda node: node.reach(still=True))
         self.all(self.read_every_key)
         self.all(self.read_final_blocks)
+        self.ending.set()
         time.sleep(8)  # for the followers
         self.record("end", tip=hexed(self.chain.tip.hash), forbidden=int(re.search(r"packets (\d+)", nft("list counter ip storm forbidden"))[1]))
         self.stop_clients.set()
