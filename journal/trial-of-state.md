@@ -30,6 +30,7 @@ The rigs were those of `lab/outside`, with other faults. Clients checked every v
 | `28fb20fa` on a manifest with `Copies` | All 20,000 keys were right |
 | A signer's take-back, with a power cut at each write | Now `TestASignerTakesBackAStateWhoseReadErrorsHavePassedAtAnyPowerCut` |
 | Eleven damage jobs on new seeds | Ten passed, and `state-files` showed B3245 |
+| After the fixes: a sixth storm, `storm-stalled` on a new seed, all tests of the stages, and the swarm | All passed |
 
 `28fb20fa` leaves the file `unfit` alone. So a state that it has mended is replayed once more after the next upgrade.
 A replay that is killed before its first checkpoint waits for finality again.
