@@ -16,13 +16,14 @@ const (
 	mayLagQuickBlocks = 64 // that it may have left, if they were signed within mayLagMs of the fork
 	mayLagMs          = 6000
 	mayRefuseFor      = 10 * time.Second       // without verified block data, and not counting slow commits
-	slowCommit        = 500 * time.Millisecond // may be why no data comes
+	slowCommit        = 500 * time.Millisecond // a wait for the disk that lasts longer may from then on be why no data comes
 )
 
 // liveness is what the node has shown since its last start.
 type liveness struct {
 	lastLive    *block        // nil until it first answers
 	dataAt      time.Duration // when it last showed new block data, or was live
+	refusedAt   time.Duration // when it last showed that it was syncing
 	behindSince time.Duration // since when it has been live and far behind; zero if not
 	behindDiffs uint64        // what it had saved then
 }
@@ -184,6 +185,9 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 	switch s.State {
 	case record.Live:
 		n.dataAt = at
+		if far && n.lastLive != nil {
+			n.checkLapse(at, s, head)
+		}
 		n.answersAt(at-s.Took, at, head, s.Finalized.Height)
 		if far {
 			n.checkNotFetching(at, s)
@@ -193,6 +197,7 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 			n.broke(5, at, "halted, though no certificates conflict")
 		}
 	case record.Syncing:
+		n.refusedAt = at
 		if n.lastLive == nil {
 			return
 		}
@@ -203,18 +208,35 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 			if !t.hasFarBetter(n.head) && !t.hasFarBetter(head) {
 				n.broke(3, at, "refuses queries at %s, though nothing signed is far enough ahead", head.Ref)
 			}
-		} else if n.couldTakeDataUntil(at)-n.dataAt > mayRefuseFor+n.c.cfg.Slack && !n.paused {
+		} else if at-n.dataAt-n.heldByDisk(at) > mayRefuseFor+n.c.cfg.Slack && !n.paused {
 			n.broke(3, at, "still refuses queries after %.0f s without block data", (at - n.dataAt).Seconds())
 		}
 	}
 }
 
-// couldTakeDataUntil is a time, or the start of a slow commit that is under way then.
-func (n *Node) couldTakeDataUntil(at time.Duration) time.Duration {
-	if c := n.commits; c.running && at-c.began > slowCommit {
-		return c.began
+// heldByDisk is for how long, since the last block data, the commit that is under way may have kept more from coming.
+func (n *Node) heldByDisk(at time.Duration) time.Duration {
+	c := n.commits
+	if !c.running {
+		return 0
 	}
-	return at
+	return max(at-max(c.began, c.queuedSince+slowCommit, n.dataAt), 0)
+}
+
+// checkLapse catches a refusal that ends amid a slow commit, though the chain that caused it is as far ahead as before.
+func (n *Node) checkLapse(at time.Duration, s Status, head *block) {
+	was, c, t := n.status, n.commits, n.c.chain
+	hung := c.running && n.refusedAt-c.began > 2*slowCommit // the node has had time to notice
+	if !hung || was.State != record.Syncing || was.Unlinked || was.Head != s.Head || n.damaged {
+		return
+	}
+	fell := slices.ContainsFunc(t.lines, func(l *line) bool {
+		b := l.tip().at(s.Headers)
+		return b != nil && (b.invalid || !b.beats(head) || t.excluded(b))
+	})
+	if !fell {
+		n.broke(3, at, "its refusal lapsed at %s while its own disk had been busy for %.0f s", s.Head, (at - c.began).Seconds())
+	}
 }
 
 // isRebuilding reports whether a node with a damaged disk has fallen below a head at which it has answered, and

@@ -150,6 +150,28 @@ func (s *story) losesABlockToASlowDisk(between func()) {
 	s.asksFor(s.a[9])
 }
 
+// refusesThrough has the node refuse for a far chain, and still do so after some commits with 100 ms between them, and then 2 s.
+func (s *story) refusesThrough(commits int, each time.Duration) {
+	s.says(record.Live, s.a[1])
+	s.says(record.Syncing, s.a[1], fetched(10, 1))
+	for range commits {
+		s.now += 100 * time.Millisecond
+		s.commitsFor(each)
+	}
+	s.says(record.Syncing, s.a[1], fetched(10, 1))
+}
+
+// refusesAmidACommit has the node refuse for a far chain for some statuses, and then for more while one commit lasts.
+func (s *story) refusesAmidACommit(before, amid int) {
+	s.says(record.Live, s.a[1])
+	for i := range before + amid {
+		if i == before {
+			s.Committing(s.now, true)
+		}
+		s.says(record.Syncing, s.a[1], fetched(10, 1))
+	}
+}
+
 func TestStories(t *testing.T) {
 	const live, syncing = record.Live, record.Syncing
 	for _, c := range []struct {
@@ -313,6 +335,42 @@ func TestStories(t *testing.T) {
 			for height := range uint64(8) {
 				s.says(syncing, s.a[1], func(st *Status) { st.Headers = 3 + height })
 			}
+		}},
+		{"refusing through commits of 3 s", "", func(s *story) { s.refusesThrough(10, 3*time.Second) }},
+		{"refusing through too many of them", "3: still refuses", func(s *story) { s.refusesThrough(20, 3*time.Second) }},
+		{"refusing through commits that are barely slow", "3: still refuses", func(s *story) { s.refusesThrough(20, 510*time.Millisecond) }},
+		{"refusing through quick commits", "3: still refuses", func(s *story) { s.refusesThrough(100, 20*time.Millisecond) }},
+		{"refusing for as long as a commit hangs", "", func(s *story) { s.refusesAmidACommit(5, 30) }},
+		{"refusing for what was left once it ends", "", func(s *story) {
+			s.refusesAmidACommit(3, 30)
+			s.Committing(s.now, false)
+			s.says(syncing, s.a[1], fetched(10, 1))
+			s.says(syncing, s.a[1], fetched(10, 1))
+		}},
+		{"refusing afresh once it ends", "3: still refuses", func(s *story) {
+			s.refusesAmidACommit(5, 30)
+			s.Committing(s.now, false)
+			s.says(syncing, s.a[1], fetched(10, 1))
+			s.says(syncing, s.a[1], fetched(10, 1))
+		}},
+		{"a refusal that lapses while a commit hangs", "3: its refusal lapsed", func(s *story) {
+			s.refusesAmidACommit(2, 3)
+			s.says(live, s.a[1], fetched(10, 1))
+		}},
+		{"one that lapses after it", "", func(s *story) {
+			s.refusesAmidACommit(5, 3)
+			s.Committing(s.now, false)
+			s.says(live, s.a[1], fetched(10, 1))
+		}},
+		{"one that lapses as it begins", "", func(s *story) {
+			s.refusesAmidACommit(5, 0)
+			s.Committing(s.now, true)
+			s.says(live, s.a[1], fetched(10, 1))
+		}},
+		{"one that ends amid it, as finality rules the far chain out", "", func(s *story) {
+			s.refusesAmidACommit(2, 3)
+			s.c.Certified(chain.SignCertificate(s.Genesis.Network(), s.sign(s.a[1]).Ref(), s.FinalityKey))
+			s.says(live, s.a[1], fetched(10, 1))
 		}},
 		{"refusing with a damaged disk until it is back at its head", "", func(s *story) {
 			s.says(live, s.a[9])

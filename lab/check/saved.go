@@ -64,12 +64,10 @@ func (n *Node) Committing(at time.Duration, running bool) {
 	n.c.mu.Lock()
 	defer n.c.mu.Unlock()
 	c := &n.commits
+	n.dataAt += n.heldByDisk(at)
 	switch c.running = running; {
 	case !running:
 		c.ended = at
-		if at-c.began > slowCommit {
-			n.dataAt += at - max(c.began, n.dataAt)
-		}
 	case at == c.ended:
 		c.queuedSince, c.began = c.began, at
 	default:

@@ -315,10 +315,10 @@ class Judge:
         """The block does not beat the head, but one that is built on it does."""
         return not b.beats(head) and any(x.beats(head) and descends(x, b) for x in self.blocks.values() if x.height > b.height)
 
-    def covering(self, life):
-        """The blocks that may cover a nonce of this process, newest first, each with the height that it names as final."""
+    def covering(self, life, since=0):
+        """The blocks that may cover a nonce which this process drew since a time, newest first, each with the height that it names as final."""
         for signed, b, named in reversed(self.challenges):
-            if signed < life.began:
+            if signed < max(life.began, since):
                 return
             yield b, named
 
@@ -329,13 +329,14 @@ class Judge:
         return (any(finalized >= named and not b.beats(head) for b, named in self.covering(life))
                 or any(finalized >= named and left_for_finality(b) for b, named in self.covering(life)))
 
-    def staleness(self, e, head, stale, shown):
+    def staleness(self, e, s, stale, shown):
         """Until a node has a timely proof, a young head may be stale too."""
-        life, signed = self.life(e), head.time / 1000
+        life, head = self.life(e), self.block(s["head"])
+        signed = head.time / 1000
         first_shown = life.heads.get(hexed(head.hash), signed)  # a block is at least as old as that, whatever its date
         old, young = e["t0"] - min(signed, first_shown) > life.max_age + 0.002, e["t"] - min(signed, self.made.get(head, 0)) < life.max_age - 0.002
         if old and e["t0"] - life.heads.get(hexed(head.hash), e["t0"]) <= life.max_age + 0.002:  # by its date alone, which a recent proof excuses
-            old = not any(at > max(life.began, e["t0"] - life.max_age) and not b.beats(head) for at, b, _ in self.challenges)
+            old = not any(s["finalized"]["height"] >= named and not b.beats(head) for b, named in self.covering(life, e["t0"] - life.max_age))
         if head.height:
             self.expect(not (young and life.proved and life.proved < e["t0"] if stale else old), "P27 stale", shown)
 
@@ -369,7 +370,7 @@ class Judge:
             self.expect(base.height >= min(c.height for c in disk.checkpoints) or base is self.genesis and disk.begun_by_import, "P7 base below the checkpoint", s)
         if live and life.checkpoint:
             self.expect(descends(head, life.checkpoint), "P2 live below the checkpoint", s, life.flags)
-        self.staleness(e, head, s["stale"], s)
+        self.staleness(e, s, s["stale"], s)
         self.counts["stale and live"] += s["stale"] and live
         if live and not (s["stale"] and life.flags["allow_stale_start"]):
             self.expect(self.may_have_proof(life, head, final.height), "P24 live without a proof", s, life.flags)
@@ -475,7 +476,7 @@ class Judge:
             proved = self.may_have_proof(life, b, self.final.height) if p.get("block", "latest") == "latest" else any(self.covering(life))
             self.expect(proved, "P24 answer without a proof", p.get("block"), b, life.flags)
         if s and "minHeight" not in p:
-            self.staleness(e, self.block(s["head"]), a["stale"], a)
+            self.staleness(e, s, a["stale"], a)
         self.counts["answers"] += 1
         self.counts["answers below the head"] += bool(s) and b.height < s["head"]["height"]
         self.counts["answers from damaged disks"] += bool(self.disks[e["node"]].damage)

@@ -16,6 +16,7 @@ class Life(judge.Life):
         super().__init__(event, disk)
         self.disturbed, self.cut, self.deaf_since = self.began, None, None  # the first is infinite during a pause or a cut
         self.pauses = []  # when each began and ended
+        self.work, self.worked_until = None, 0  # its head and saved blocks, and when it first showed those: it was saving or applying until then
         self.last_live, self.heads_since, self.heard = None, [], None  # when it was last live, its heads from then on, and the last one that it announced
         self.last_refusal, self.subscribed, self.brought = self.began, float("inf"), []  # the last two are of a subscriber to changes: since when, and each (time, block)
 
@@ -108,6 +109,8 @@ class Judge(judge.Judge):
             return
         head, live = self.block(s["head"]), s["state"] == "live"
         rebuilding = life.disk.damage and s["state"] == "syncing"
+        if (work := (head, s["saved"]["bodies"], s["saved"]["diffs"])) != life.work:
+            life.work, life.worked_until = work, e["t"]
         life.last_refusal = life.last_refusal if live else e["t"]
         if live:
             life.last_live, life.heads_since = e["t"], [head]
@@ -115,7 +118,7 @@ class Judge(judge.Judge):
             life.heads_since += [head] * (head not in life.heads_since)
             unwinds = s["state"] == "unwinding" and not compatible(life.heads_since[0], self.tips[-1][1])
             self.expect(unwinds or any(map(self.far_behind, life.heads_since)), "P26 refuses without need", "after being live at", life.heads_since[0], s)
-            if life.deaf_since and life.running_between(life.deaf_since, e["t0"]) > LAPSE:
+            if life.deaf_since and life.running_between(max(life.deaf_since, life.worked_until), e["t0"]) > LAPSE:
                 final = judge.latest(self.finals, life.deaf_since + 1)
                 unlinked = not compatible(head, final) or final.height > head.height + 3 * (not s["reason"].startswith("linking the head"))
                 self.expect(unlinked, "P25 a refusal did not lapse", s)
