@@ -1071,9 +1071,13 @@ def conflict(net, args):
 
 @scenario
 def withheld(net, args):
-    """Only the last block of a long, heavier chain is ever published. Nodes refuse for it, but for no more than 10 s (P25)."""
+    """Only the last block of a long, heavier chain is ever published. Nodes refuse for it, but for no more than 10 s (P25).
+    Waits for the disk do not count towards those, so the node's folder is in memory."""
     history(net, tick, 20)
-    node, b = Node(net, "n0").start(), net.tip
+    node, b = Node(net, "n0"), net.tip
+    os.makedirs(node.dir)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", node.dir], check=True)
+    node.start()
     net.run(tick, 0.2)
     node.expect_tip("first")
     for _ in range(200):
