@@ -37,7 +37,7 @@ It uses the 13 s only to wait before it demands a refusal, so a longer lapse can
 ## Runs
 
 With the judges as they are now, on four shared cores: `withheld`, `lapsed`, `bad-signer` and `kept-records` each passed 30 runs of 30, with their usual seeds. `devnet-stream`, which uses `timely.py`, passed 9 of 9, all at once; there was no time for more. `selftest` passed once.
-So did 300 whole worlds of the swarm, and the tests of `lab/check`, `lab/sim` and of slow disks in `lab/steady`.
+So did the swarm's 360 seeds, and the tests of `lab/check`, `lab/sim` and of slow disks in `lab/steady`.
 
 ## What is doubtful
 
