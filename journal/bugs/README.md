@@ -707,7 +707,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3060](B3060-absent-flag-deletes-an-archive.md) | One start without `--history all` deleted an archive's blocks | fixed |
 | [B3061](B3061-genesis-read-as-another-chain.md) | A hand-edited genesis file could start another chain | fixed |
 | [B3062](B3062-resigned-final-header.md) | A final header that a stolen key signed again cost a node its directory | fixed |
-| [B3063](B3063-unsaved-small-blocks.md) | With small blocks, a slow disk leaves more than one from each peer unsaved | open |
+| [B3063](B3063-unsaved-small-blocks.md) | With small blocks, a slow disk leaves more than one from each peer unsaved | partly open |
 | [B3064](B3064-retention-after-losses.md) | A start without the settings could still delete more than before | fixed |
 | [B3065](B3065-ended-hold-blames-finality.md) | A scan that a full disk had ended blamed finality | fixed |
 | [B3080](B3080-hung-disk-lets-the-refusal-lapse.md) | With a hung disk a node turned ready again, and answered from 550 blocks back | fixed |

@@ -78,7 +78,7 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 	count := min(span.Last-span.First+1, wire.MaxHeaders)
 	s := r.choose(min(int(count)*chain.HeaderBytes, minRequestBytes), func(s *supplier) fit {
 		switch {
-		case s.missed(gap.Tip, r.now):
+		case s.missed(gap.Tip, r.now), len(s.requests) > 0 && !r.inTurn && r.roomAt(s) <= 0:
 			return unfit
 		case s.mayLack(gap, urgent) && r.now.Before(s.looseUntil) && (!r.inTurn || r.backsUp):
 			return unfit
@@ -96,7 +96,7 @@ func (r *round) askHeaders(gap stages.Gap, span wire.Span) bool {
 	if s == nil {
 		return false
 	}
-	count = min(count, uint64(s.requestBytes()/chain.HeaderBytes), cmp.Or(s.mostHeaders, count))
+	count = min(count, uint64(max(firstProbeDepth, r.mostToAsk(s)/chain.HeaderBytes)), cmp.Or(s.mostHeaders, count))
 	if gap.Rising {
 		span.Last = span.First + count - 1
 	} else {

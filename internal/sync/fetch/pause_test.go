@@ -104,10 +104,15 @@ func TestAtMostOneMoreBlockFromEachPeerIsUnsavedOnAThinLink(t *testing.T) {
 	}
 }
 
-// A peer is asked for at least 64 KiB at once.
-func TestBugAtMostOneMoreSmallBlockFromEachPeerIsUnsavedOnAThinLink(t *testing.T) {
-	testmark.KnownBug(t, "B3063")
+func TestAtMostOneMoreSmallBlockFromEachPeerIsUnsavedOnAThinLink(t *testing.T) {
+	testmark.Slow(t)
 	wantUnsavedWithin(t, 125e3, 10*kb, 350, 10*kb)
+}
+
+// Until its disk has shown itself slow, a node asks each peer for 64 KiB of headers at once.
+func TestBugAtMostOneMoreSmallBlockFromEachPeerIsUnsavedInTheFirstCommit(t *testing.T) {
+	testmark.KnownBug(t, "B3063")
+	wantUnsavedWithin(t, 125e3, 2*kb, 2000, 2*kb)
 }
 
 func TestAtMost64KiBOfSmallBlocksFromEachPeerAreUnsavedOnAThinLink(t *testing.T) {

@@ -366,7 +366,7 @@ func (r *round) askNextBlocks(stuck bool) {
 		onItsWay := asked || (follow.SignedAfter(best, h) < follow.RelayedBacklogTime && r.config.Relay.Deliver(h))
 		suits := s.nextBlock(h.Height) == h.Height && (forced || !onItsWay) && !s.asked(need) && !s.justLacked(h, r.now)
 		forced = false
-		if len(q.needs) > 0 && (!suits || bytes > s.requestBytes() || len(q.needs) == wire.MaxWants) {
+		if len(q.needs) > 0 && (!suits || bytes > r.mostBlockBytes(s) || len(q.needs) == wire.MaxWants) {
 			break
 		}
 		if suits {

@@ -22,9 +22,10 @@ const (
 
 // pace is the rate at which answers arrive while any are awaited. Unlike a meter, it does not sink in a pause.
 type pace struct {
-	bytes, seconds float64   // both decay
-	arrived        int       // since the last sample
-	since          time.Time // when that was, or when the first byte could come after a pause
+	average           // over paceMemory
+	steady  average   // over steadyMemory
+	arrived int       // since the last sample
+	since   time.Time // when that was, or when the first byte could come after a pause
 }
 
 // sample takes in what has arrived.
@@ -33,16 +34,24 @@ func (p *pace) sample(now time.Time) {
 	if p.arrived == 0 || took <= 0 {
 		return
 	}
-	keep := math.Exp(-took / paceMemory.Seconds())
-	p.bytes, p.seconds = p.bytes*keep+float64(p.arrived), p.seconds*keep+took
+	p.add(p.arrived, took, paceMemory)
+	p.steady.add(p.arrived, took, steadyMemory)
 	p.arrived, p.since = 0, now
 }
 
+// average is a rate, as two sums that decay.
+type average struct{ bytes, seconds float64 }
+
+func (a *average) add(bytes int, seconds float64, memory time.Duration) {
+	keep := math.Exp(-seconds / memory.Seconds())
+	a.bytes, a.seconds = a.bytes*keep+float64(bytes), a.seconds*keep+seconds
+}
+
 // worth is the bytes that arrive in some time.
-func (p *pace) worth(d time.Duration) int {
+func (a *average) worth(d time.Duration) int {
 	rate := float64(thinnestLink)
-	if p.seconds > 0 {
-		rate = max(rate, p.bytes/p.seconds)
+	if a.seconds > 0 {
+		rate = max(rate, a.bytes/a.seconds)
 	}
 	return int(rate * d.Seconds())
 }
@@ -57,6 +66,7 @@ func (f *Fetcher) boundUnsaved(now time.Time) {
 	if wait < slowSave {
 		return
 	}
+	f.slowSaveAt = now
 	room := f.pace.worth(unsavedWorth) - unsaved
 	for _, r := range f.requests {
 		if r.bringsBlocks() && r.mustFinish() && r.supplier.remaining(r, now) < dueWithin {
@@ -66,7 +76,7 @@ func (f *Fetcher) boundUnsaved(now time.Time) {
 	for _, r := range f.requests {
 		switch {
 		case !r.bringsBlocks() || r.mustFinish():
-		case r.bytes <= room:
+		case r.bytes <= room, f.stillFits(r):
 			room -= r.bytes
 		default:
 			f.withdraw(r, now, unsaved)
@@ -75,18 +85,17 @@ func (f *Fetcher) boundUnsaved(now time.Time) {
 	f.boundSecondAnswers(now, unsaved, now.Add(-wait))
 }
 
-// boundSecondAnswers lets each peer exceed the worth by one of the least answers, and not by two: the last one,
+// boundSecondAnswers lets each peer exceed the worth by one block, and not by two: the last one,
 // which is still unsaved, and the next. A peer whose request it withdraws has just supplied, so none is starved.
 func (f *Fetcher) boundSecondAnswers(now time.Time, unsaved int, unsavedSince time.Time) {
-	hasUnsaved := func(s *supplier) bool { return !s.suppliedAt.Before(unsavedSince) }
 	room := f.pace.worth(unsavedWorth) - unsaved
 	for _, s := range f.suppliers {
-		if hasUnsaved(s) {
-			room += s.leastSupplied
+		if s.suppliedSince(unsavedSince) {
+			room += s.blockBytes
 		}
 	}
 	for _, r := range f.requests {
-		if !r.bringsBlocks() || !r.mustFinish() || r.answered || !hasUnsaved(r.supplier) {
+		if !r.bringsBlocks() || !r.mustFinish() || r.answered || !r.supplier.suppliedSince(unsavedSince) || f.stillFits(r) {
 			continue
 		}
 		if r.bytes <= room {
@@ -99,6 +108,9 @@ func (f *Fetcher) boundSecondAnswers(now time.Time, unsaved int, unsavedSince ti
 
 // withdraw cancels a request, and pauses downloads until fewer bytes are unsaved than now.
 func (f *Fetcher) withdraw(r *request, now time.Time, unsaved int) {
+	if r == r.supplier.requests[0] {
+		r.supplier.cutShort = true
+	}
 	r.excuse(now)
 	f.cancel(r)
 	f.pausedAt = unsaved
@@ -125,8 +137,7 @@ func (r *request) excuse(now time.Time) {
 func (r *request) bringsBlocks() bool { return len(r.needs) > 0 && !r.cancelled }
 
 // mustFinish reports that r is not to be withdrawn. What has come of an answer is lost with it, so
-// the least that a peer can be asked for might otherwise never end.
+// a single block might otherwise never end.
 func (r *request) mustFinish() bool {
-	least := len(r.needs) == 1 || r.bytes <= minRequestBytes
-	return least && r == r.supplier.requests[0]
+	return len(r.needs) == 1 && r == r.supplier.requests[0]
 }
