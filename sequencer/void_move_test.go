@@ -37,6 +37,7 @@ func TestAGroupThatCarriedOnFromAVoidSignatureGoesOnWithTheRightFile(t *testing.
 				if confirms(20*time.Second, g.members...) == 0 {
 					g.Fatal("the chain does not go on:", a.obstacle())
 				}
+				<-g.last // or the entry would go to a journal that is being opened again
 				for _, m := range g.members {
 					m.restartWith(rotatedAt(3), nextKey)
 					if m.leads(); m.obstacle() != nil {
