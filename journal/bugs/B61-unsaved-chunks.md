@@ -91,6 +91,9 @@ The fetcher now withdraws that second answer if there is no room for it. The pee
 
 Nothing changes while blocks wait under 500 ms for the disk.
 
+A tester (a model) then ran real nodes for a minute each, with four peers, blocks of about 76 KB, `tc tbf` at 1 Mbit/s shared by all, and fsyncs delayed by strace. The bytes of answers received, less those saved, were at most 388, 374 and 278 KB
+with fsyncs of 0.2, 0.5 and 2 s, against a bound of about 550 KB. The nodes received 0.80, 0.70 and 0.22 of what one with a quick disk did. That was one run each, and it was not checked that a second answer was withdrawn.
+
 ## Tests
 
 `TestBugAtMostTwoSecondsOfChunksAreUnsaved`, which showed it, now measures 0.8 to 1.2 s (four runs, on a disk in memory). It takes half a minute, so it is marked long. It also passes the genesis to the state, which that now needs; its limit is the same.
