@@ -11,6 +11,8 @@ All four are fixed. Two were found by reading or by putting back a deleted test,
 - [B3202](bugs/B3202-second-overrule-lowers-the-weight.md): a second `overrule` undid the first.
 - [B3203](bugs/B3203-lost-file-of-decisions.md): a lost file hid the settled block.
 
+A second tester (a model) read those fixes. The first two together had made [B3350](bugs/B3350-two-overruled-headers-stop-a-group.md), a group that no `overrule` could start, which is fixed too.
+
 ## What held
 
 In four storms, two clients settled recent blocks at any member, the leader was told to unwind up to 40 blocks or to break its rule, and certificates lagged.

@@ -177,3 +177,27 @@ func TestARestoredGroupThatOverrulesOneHeaderStillCarriesOnFromAHeavierOne(t *te
 		g.wantToCarryOn(lost, nil)
 	})
 }
+
+func TestARestoredGroupGoesOnOnceEveryHeaderThatItNamesIsOverruled(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
+		fork := a.seal(2)
+		g.wantNodesAt(a.seal(2))
+		lost := g.lostBranch(fork, a.Head())
+		b.hear(lost[:1])
+		c.hear(lost)
+		g.restartAmong(0, 1, 2)
+		made := confirms(time.Second, g.members...)
+		b.node.down.Store(true)
+		c.node.down.Store(true)
+		g.overrule(a, lost[1].Header)
+		if made += confirms(time.Minute, g.members...); made > 0 {
+			g.Fatalf("%d blocks were confirmed beside a header that nobody has overruled", made)
+		}
+		g.overrule(a, lost[0].Header)
+		if confirms(time.Minute, g.members...) == 0 {
+			g.Fatal("the chain does not go on:", a.obstacle())
+		} else if !a.Head().Beats(lost[1].Header) {
+			g.Error("its head has weight", a.Head().Weight)
+		}
+	})
+}

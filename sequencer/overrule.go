@@ -133,7 +133,7 @@ func bestOf(s journal.Standing) api.Tip {
 }
 
 func (s *Sequencer) isOverruled(block chain.Ref) bool {
-	return block.Height > 0 && block == s.journal.State().Overruled
+	return slices.Contains(s.journal.Overruled(), block)
 }
 
 // noteRefused takes the outcome of handing over some blocks, and the first that the node has not taken.

@@ -45,9 +45,23 @@ func (j *Journal) decide(e Entry) error {
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		j.decided = &e
+		j.noteOverruled()
 		j.announce()
 	}
 	return j.failed
+}
+
+func (j *Journal) noteOverruled() {
+	if block := j.decided.Decisions.Overruled; block.Height > 0 && !slices.Contains(j.overruled, block) {
+		j.overruled = append(j.overruled, block)
+	}
+}
+
+// Overruled lists the headers that later blocks outweigh. Only the last outlasts a restart, so an earlier one may be named again.
+func (j *Journal) Overruled() []chain.Ref {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return slices.Clone(j.overruled)
 }
 
 func (j *Journal) writeDecisions(e Entry, names []string) error {
@@ -74,6 +88,7 @@ func (j *Journal) recoverDecisions() (damage error) {
 	if j.decided == nil {
 		return damage
 	}
+	j.noteOverruled()
 	return j.writeDecisions(*j.decided, slices.DeleteFunc(slices.Clone(decisionsNames), func(name string) bool {
 		return copies[name] != nil && copies[name].End() == j.decided.End()
 	}))

@@ -39,6 +39,8 @@ type Journal struct {
 	changed chan struct{}
 	// suspects are the unsigned headers that were on disk at the start, and have not been given up.
 	suspects []place
+	// overruled are the headers that Decisions have named since the start, the one on disk then included.
+	overruled []chain.Ref
 }
 
 // Open reads a directory that the caller has made and locked.
