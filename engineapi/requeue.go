@@ -179,9 +179,12 @@ func (q *Requeue) Save(ctx context.Context, to, committed uint64) error {
 		return err
 	}
 	if slices.ContainsFunc(blocks, q.snapshot().lacksHash) {
-		if err := q.addWithPool(ctx, blocks, committed); err != nil {
-			return err
-		}
+		err = q.addWithPool(ctx, blocks, committed)
+	} else {
+		err = q.add(q.snapshot().belowLatest(blocks))
+	}
+	if err != nil {
+		return err
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -88,6 +88,21 @@ func (saved removedBlocks) parentsFirst() (ordered removedBlocks) {
 	return ordered
 }
 
+// belowLatest gives the latest branch that has any of a chain's blocks those below it. Refused unwinds may
+// have saved the chain in pieces that share no block. A new branch would pass over what a later one has cancelled.
+func (saved removedBlocks) belowLatest(chain removedBlocks) (below removedBlocks) {
+	for _, lowest := range saved {
+		if i := slices.IndexFunc(chain, func(b removedBlock) bool { return b.ID.Hash == lowest.ID.Hash }); i >= 0 {
+			for _, b := range chain[:i] {
+				b.ID.Branch, b.KeptUntil = lowest.ID.Branch, lowest.KeptUntil
+				below = append(below, b)
+			}
+			break
+		}
+	}
+	return below
+}
+
 func (saved removedBlocks) with(more removedBlocks) removedBlocks {
 	all := slices.Concat(saved, more)
 	slices.SortStableFunc(all, func(a, b removedBlock) int { return a.ID.compare(b.ID) })

@@ -226,3 +226,17 @@ func TestUnwindsThatWereRefusedPutNoBlockBeforeItsParent(t *testing.T) {
 	b.check(b.goBack(0))
 	b.expectNext(2, old...)
 }
+
+func TestRefusedUnwindsThatShareNoBlockPutNoBlockBeforeItsParent(t *testing.T) {
+	b := newBuilders(t, 1)[0]
+	var old []common.Hash
+	for nonce := range uint64(3) {
+		b.accept(pay(0, nonce, payee, 1, 1))
+		old = append(old, b.advance(1)...)
+		if b.requeue.Load().Unwind(t.Context(), nonce, func() error { return errors.New("the block is settled") }) == nil {
+			t.Fatal("the refusal was not passed on")
+		}
+	}
+	b.check(b.goBack(0))
+	b.expectNext(2, old...)
+}

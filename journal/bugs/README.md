@@ -742,5 +742,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3300](B3300-engine-without-block-zero.md) | An engine that gave the zero `Ref` for block 0 never built | fixed |
 | [B3301](B3301-certify-loses-its-cause.md) | `Certify` no longer told a program that its key was wrong | fixed |
 | [B3302](B3302-advice-that-halts-every-node.md) | A watcher's error advised a step that would halt every node | fixed |
+| [B3350](B3350-two-overruled-headers-stop-a-group.md) | A restored group named two headers in turn, however often they were overruled | fixed |
+| [B3351](B3351-refused-unwinds-in-pieces.md) | Refused unwinds that shared no block still had removed transactions dropped | fixed |
 
 <!-- end of generated text -->
