@@ -31,14 +31,16 @@ A test runs whole under the race detector if any of these holds:
 
 - it runs on the real clock, as every package does that is not listed as simulated;
 - it is in `internal/storage`;
-- its own body, or any code of its package or of that package's test helpers, starts a goroutine or asks for several `Workers`.
+- its own body, or any code of its package or of that package's test helpers, starts a goroutine or asks for several `Workers`;
+- its file passes empty `Options`, with which the simulator takes a worker for each core.
 
 The runner reads that from the source in every run. Of the other tests, the quick ones still run there with one seed, as a sample of how they call their imports. All run in full without it.
 The race lane's jobs of 5 s or more went from 11,040 to 4,990 CPU seconds, 3,000 of them in `internal/stages`, whose tests run the store inline. The two figures are from different runs on busy cores.
 
 - **By imports, no package is free of goroutines:** `chain` starts one to hash a large block. So the rule looks at a package's own source.
 - **The first rule lost `TestASeedGivesOneRecordOnAnyNumberOfCores`,** the one long test that is there to run nodes on several of the simulator's workers. Hence `Workers`, which also keeps the peer set's 730 s.
-- **What is given up:** the slow tests of the swarms and adversaries take the simulator's default number of workers. Memory that two simulated nodes share by mistake, on a path that only they take, is no longer reported.
+- **The second rule lost the slow tests of the swarms and adversaries,** which take the default number of workers, and are where two nodes would share memory by mistake. Hence `Options`, which puts back about 1,400 CPU seconds.
+- **What is given up:** slow tests whose only goroutines are those of an import, such as the state's upkeep in `internal/stages/memory_test.go`.
 
 ## The run that decides
 

@@ -36,10 +36,13 @@ type goPackage struct {
 type test struct {
 	name, file string
 	timed      bool // its file measures or limits real time
-	concurrent bool // its body starts a goroutine
+	concurrent bool // its body starts a goroutine, or its file may leave the simulator to start some
 }
 
 var timing = regexp.MustCompile(`\b(time\.(Since|After)|context\.WithTimeout)\(`)
+
+// defaultWorkers matches options that let the simulator or a store take a worker for each core.
+var defaultWorkers = regexp.MustCompile(`\bOptions\{\}`)
 
 // findPackages reads the tests' names from the source, so that only the packages of chosen tests need building.
 func findPackages(module, tags string) (packages []*goPackage, err error) {
@@ -85,7 +88,7 @@ func (p *goPackage) read(name string) error {
 	timed, hasTests := timing.Match(source), isTestFile(name)
 	for _, declaration := range file.Decls {
 		if f, ok := declaration.(*ast.FuncDecl); ok && hasTests && f.Recv == nil && f.Name.Name != "TestMain" && testName.MatchString(f.Name.Name) {
-			p.tests = append(p.tests, test{f.Name.Name, name, timed, startsGoroutine(f)})
+			p.tests = append(p.tests, test{f.Name.Name, name, timed, startsGoroutine(f) || defaultWorkers.Match(source)})
 		} else if startsGoroutine(declaration) {
 			p.concurrent = true
 		}

@@ -100,6 +100,9 @@ func run() error {
 		if err != nil {
 			return err
 		}
+		if len(files) == 0 {
+			return fmt.Errorf("nothing differs from %s, so nothing would be checked; give -base the commit before your change", *base)
+		}
 		selection := known.nearest(reachOf(files, all.packages), jobs, *within, len(host.cpus))
 		defer selection.print(os.Stdout)
 		jobs = selection.taken

@@ -118,6 +118,7 @@ func TestSlowTestsRunUnderTheRaceDetectorWhereThereAreGoroutines(t *testing.T) {
 		"go.mod":              "module m\ngo 1.26",
 		"wire/a_test.go":      "package wire; func TestSerial() { f(O{Workers: 1}) }; func TestStarts() { go f() }; func TestAsks() { f(O{Workers: 3}) }",
 		"wire/timed_test.go":  "package wire; func TestTimed() { time." + "After(1) }",
+		"wire/sim_test.go":    "package wire; func TestDefault() { run() }; func run() { f(sim.Options{}) }",
 		"chain/c.go":          "package chain; func f() { group.Go(g) }",
 		"chain/c_test.go":     "package chain; func TestPackageStarts() {}",
 		"proof/p_test.go":     "package proof; func (rig) Do() { time.AfterFunc(1, f) }; func TestRigStarts() {}",
@@ -128,7 +129,7 @@ func TestSlowTestsRunUnderTheRaceDetectorWhereThereAreGoroutines(t *testing.T) {
 	check(t, l.addTests(l.full, "."))
 	check(t, l.addTests(l.newVariant("race", testmark.OnlySlow, "race"), "."))
 	sampled := slices.DeleteFunc(slices.Clone(l.jobs), func(j *job) bool { return !slices.Contains(j.env, testmark.Variable+"=") })
-	if len(l.jobs) != 14 || !slices.Equal(names(sampled), []string{"race/wire/TestSerial"}) {
+	if len(l.jobs) != 16 || !slices.Equal(names(sampled), []string{"race/wire/TestSerial"}) {
 		t.Errorf("of %q, these leave out what is slow: %q", names(l.jobs), names(sampled))
 	}
 }
