@@ -14,6 +14,7 @@ import (
 	"os/signal"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -78,6 +79,9 @@ func run() error {
 	known, errCosts := readCosts(costsFile)
 	if err := errors.Join(errOnly, errExcept, errHost, errCosts); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(flag.Args(), func(arg string) bool { return strings.HasPrefix(arg, "-") }) {
+		return errors.New("flags must come before the names of jobs")
 	}
 	if *repeat < 1 {
 		return errors.New("-repeat must be at least 1")
