@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim"
 	"github.com/tessel-network/tessel/lab/simnet"
+	"github.com/tessel-network/tessel/lab/steady"
 	"github.com/tessel-network/tessel/lab/worlds"
 )
 
@@ -24,7 +25,25 @@ func scenarioAt(t *testing.T, path string) *scenario.Scenario {
 func TestACrowdAtItsOnlyHonestPeerDoesNotKeepANodeFromTheTip(t *testing.T) {
 	testmark.Long(t)
 	// With an equal share of the uplink, the node gets nearly a quarter of the chain's two minutes.
-	shortfall{bug: "B1267", always: true, meanLag: 32, worstLag: 118, refusing: 34}.run(t, scenarioAt(t, "testdata/crowd-at-the-only-peer.yaml").Plan(2))
+	const draws = 16
+	s, first := scenarioAt(t, "testdata/crowd-at-the-only-peer.yaml"), shortfall{bug: "B1267", always: true, meanLag: 32, worstLag: 118, refusing: 34}
+	var mean shortfall
+	for take := range uint64(draws) {
+		run := simulateTake(t, s.Plan(2), take)
+		verdict := steady.End(run)
+		if take == 0 {
+			first.judge(t, run, verdict)
+		}
+		t.Run("does no worse than stall", func(t *testing.T) { onlyStalls(t, run) })
+		mean.meanLag += verdict.MeanLag().Seconds() / draws
+		mean.worstLag += verdict[0].Most.Seconds() / draws
+		mean.refusing += 100 * verdict.RefusingShare() / draws
+	}
+	t.Run("on average", func(t *testing.T) {
+		if t.Logf("%+v", mean); mean.meanLag > 28 || mean.worstLag > 110 || mean.refusing > 34 {
+			t.Error("that is beyond its bound")
+		}
+	})
 }
 
 func TestANodeStaysAtTheTipOnThinPathsThatTogetherSuffice(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/sim"
+	"github.com/tessel-network/tessel/lab/steady"
 	"github.com/tessel-network/tessel/lab/worlds"
 )
 
@@ -69,6 +70,22 @@ func TestNodesReachTheTipAndStayThereInACrowdedSite(t *testing.T) {
 	thinCases(t, "crowded-site")
 }
 
+// The bound above allows a site that is never live, as it is not in half of all draws or more. This fails if no draw of eight is in time.
+// Each takes minutes of CPU, so the one that was last in time comes first.
+func TestACrowdedSiteReachesTheTipInTimeInSomeDraws(t *testing.T) {
+	testmark.Long(t)
+	s := scenarioAt(t, "../../scenarios/thin/crowded-site.yaml")
+	for _, take := range []uint64{5, 0, 1, 2, 3, 4, 6, 7} {
+		run := simulateTake(t, s.Plan(1), take)
+		onlyStalls(t, run)
+		verdict := steady.End(run)
+		if t.Log(take, verdict); (shortfall{meanLag: 10, worstLag: 60, refusing: 25}).allows(verdict) {
+			return
+		}
+	}
+	t.Error("it was late in every draw")
+}
+
 func TestNodesReachTheTipAndStayThereWithTheSequencerInASite(t *testing.T) {
 	thinCases(t, "sequencer-site", "sequencer-site-thin")
 }
@@ -101,7 +118,7 @@ func TestNodesOfWorld9171ReachTheTipAndStayThere(t *testing.T) {
 }
 
 func TestNodesOfWorld20159ReachTheTipAndStayThere(t *testing.T) {
-	randomWorld(t, 20159, shortfall{bug: "B39", meanLag: 2.6, worstLag: 105, refusing: 4})
+	randomWorld(t, 20159, shortfall{bug: "B39", meanLag: 2, worstLag: 90, refusing: 4})
 }
 
 func TestNodesOfWorld9041ReachTheTipAndStayThere(t *testing.T) {
@@ -128,7 +145,14 @@ func simulate(t *testing.T, plan *scenario.Plan) *record.Run {
 
 func simulateAny(t *testing.T, plan *scenario.Plan) *record.Run {
 	t.Helper()
+	return simulateTake(t, plan, 0)
+}
+
+// simulateTake keeps a plan's placement, events and chain, and draws all other chances by the take.
+func simulateTake(t *testing.T, plan *scenario.Plan, take uint64) *record.Run {
+	t.Helper()
 	var options sim.Options
+	options.Network.Take = take
 	options.Network.Workers = max(1, len(plan.Nodes)/30-1) // the outcome is the same, and the largest would end long after the rest
 	run, err := sim.Run(t.Context(), plan, options)
 	if err != nil {
