@@ -18,12 +18,12 @@ Cells are the mean lag and the worst in seconds, and the percentage of refusing.
 | `narrowing` | 12 | 0.03, 3.4, 0.0 | 0.04, 6.8, 0.0 | 0.4, 25, 1.5 | 0.2, 20, 1 |
 | `no-udp-large` | 12 | 0.06, 4.1, 0.0 | 0.09, 10.2, 0.0 | 0.5, 15, 1.5 | 0.25, 15, 1 |
 | `small-site` | 12 | 0.24, 2.0, 0.0 | 0.25, 2.8, 0.0 | 0.5, 15, 1 | 0.4, 8, 0.5 |
-| `crowded-site` | 9 | 1.71, 17.9, 14.8 | 10.01, 26.2, 56.6 | 10, 130, 25 | **13, 60, 65** |
+| `crowded-site` | 9 | 1.71, 17.9, 14.8 | 10.01, 26.2, 56.6 | 10, 130, 25 | **13, 60, 65,** and 10, 60, 25 in one draw of eight |
 | `runs-on-own-links` | 12 | 0.41, 4.1, 0.0 | 0.44, 5.1, 0.0 | 0.7, 12, 1 | 0.55, 9, 0.5 |
 | `too-thin-for-chunks` | 12 | 0.49, 5.0, 0.0 | 0.58, 6.7, 0.0 | 1.3, 22, 3 | 0.9, 15, 1.5 |
 | `runs-fill-downlinks` | 12 | 0.61, 5.2, 0.0 | 0.61, 6.5, 0.0 | 1, 12, 1 | 0.8, 11, 0.5 |
 | World 9171 | 11 | 1.33, 14.9, 1.1 | 1.71, 35.0, 3.3 | 6, 75, 35 | 3, 70, 10 |
-| World 20159 | 11 | 0.45, 46.7, 0.1 | 2.03, 100.3, 2.8 | 2, 90, 4 | **2.6, 105, 4** |
+| World 20159 | 11 | 0.45, 46.7, 0.1 | 2.03, 100.3, 2.8 | 2, 90, 4 | 2, 90, 4 |
 | World 9041 | 11 | 0.08, 5.7, 0.0 | 0.08, 6.9, 0.0 | 0.3, 25, 0.5 | 0.15, 15, 0.5 |
 | World 9186 | 11 | 0.39, 5.2, 0.0 | 0.41, 41.7, 0.1 | 0.8, 59, 1.3 | 0.6, 59, 1 |
 | World 5518215, small | 13 | 0.90, 11.8, 1.1 | 2.15, 24.7, 4.0 | 2.5, 45, 10 | 2.5, 45, 10 |
@@ -39,15 +39,14 @@ Cells are the mean lag and the worst in seconds, and the percentage of refusing.
 | `09-unfair-run` | 12 | 0.90, 14.1, 6.9 | 0.95, 15.5, 7.2 | 1.5, 18, 10 | 1.2, 18, 8.5 |
 | `10-site-outbound` | 12 | 0.14, 1.3, 0.0 | 0.50, 5.6, 0.0 | 1.5, 25, 3 | 1.2, 18, 2 |
 | `false-imports`, each of six seeds | 72 | 0.87, 7.3, 0.0 | 2.14, 17.5, 7.4 | 4, 30, 15 | 3.5, 30, 15 |
-| `crowd-at-the-only-peer` | 34 | 27.59, 108.0, 32.1 | 29.66, 114.0, 33.3 | 28, 110, 34 | **32, 118, 34** |
+| `crowd-at-the-only-peer` | 34 | 27.59, 108.0, 32.1 | 29.66, 114.0, 33.3 | 28, 110, 34 | **32, 118, 34,** and the former for the mean of 16 draws |
 | `one-full-block` at 350 kbit/s | 13 | 22.61, 70.0, 54.0 | 22.61, 70.0, 54.4 | none | 25, 75, 58 |
 | `slow-downlink-many-peers`, catching up | 34 | 8.10, 183.8, 4.5 | 11.94, 272.1, 4.5 | none | 17, 380, 5 |
 
 A bound is about 1.3 to 2 times the largest draw, and more where a rare draw lay far from the rest or an earlier version had a worse one. A dozen draws say little about a tail.
 
-**The three in bold were widened, because the unchanged program missed them:** `crowd-at-the-only-peer` in 16 of 34 draws, `crowded-site` in 4 of 9, and world 20159 in 2 of 11. They had been set from a lucky draw or two.
-`crowded-site` either passes or is still catching up, and a node of world 20159 may lack its first block for the whole run. So those two bounds catch only what is worse than that.
-A few commits later, the draw of `crowded-site` that CI runs had turned from the first kind to the second, with 7.8, 21.0 and 56.6. It passes only by the wider bound. That is within the spread above, and was not traced.
+**The unchanged program misses three of the former bounds:** `crowd-at-the-only-peer` in 16 of 34 draws, `crowded-site` in 4 of 9, and world 20159 in 2 of 11. They had been set from a lucky draw or two.
+All three were widened at first. [A review](trial-of-the-checks.md) put that of world 20159 back, and gave the two in bold a test over several draws. It also traced why the draw of `crowded-site` that CI runs now passes only by the wider bound.
 
 - **`leeches` collapsed in one draw of 31,** and in the others was under 0.8, 2.8 and 0. No useful bound allows that draw, so about one sound change in 30 will meet [B170](bugs/B170-leeches-on-thin-uplinks.md) there.
 - **So did `sequencer-site-thin`, in one of 16 further draws,** with 1.9, 12.5 and 8.8, which is beyond its former bound too. That was the one miss when the new bounds were tried on a later commit, in about three draws of each case.
