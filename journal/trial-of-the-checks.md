@@ -20,7 +20,7 @@ Putting the idle timer back might restore the release's lucky draws. That would 
 | World 20159, takes 0 and 1 | take 1 | take 1 |
 | `crowded-site`, takes 0 to 7 | 4: takes 2 to 5 | **7: all but take 5** |
 
-**Today's program misses more often in `crowded-site`.** Chance gives so great a difference, in that direction, about one time in seven. No cause was found: a node that has never been live refuses whatever its budget says, so for most of these sites only the idle waking differs. EXTRA
+**Today's program misses more often in `crowded-site`.** Chance gives so great a difference, in that direction, about one time in seven. No cause was found: a node that has never been live refuses whatever its budget says, so for most of these sites only the idle waking differs. Whether it is a regression is open, and needs some 30 draws of each.
 
 | Test | Now | As strict as at `28fb20fa`? |
 |---|---|---|
@@ -42,5 +42,5 @@ Putting the idle timer back might restore the release's lucky draws. That would 
 These were read against the promises, and not run.
 
 - `may_have_linked` is narrower than before, and allows what P23 does. One false alarm is left in theory: `best` is a detached header above the certified block, while `saved.headers` counts a rival's.
-- The new excuses for a stale date (P27), a pause and a slow commit (P25) are the contract's. That for a date had no doctored record when it was read.
+- The new excuses for a stale date (P27), a pause and a slow commit (P25) are the contract's. So are the later changes of [their own trial](trial-of-the-judges.md), which gave them doctored records.
 - The bound of 100 headers in memory ([B3085](bugs/B3085-three-folded-branches-pass-their-bound.md)) now leaves out pages that await a commit, which is looser. It and the bound of 152 on all headers are now counted at every event, which is stricter.
