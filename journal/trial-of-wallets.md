@@ -37,6 +37,9 @@ The earlier scripts for B1900, B1905, B2121, B1087, B1088 and viem's nonce passe
 | [B3283](bugs/B3283-a-timeout-drops-a-removed-transaction.md) | a client's timeout dropped a removed transaction |
 | [B3284](bugs/B3284-refused-unwinds-reorder-blocks.md) | refused unwinds put a block before its parent |
 
+A second tester (a model) then ran three new schedules of these faults, with three to five senders. Of 9,334 transactions with a hash none was lost, and all 7,420 in removed blocks came back in order.
+Reading the fixes gave one more form of B3284, [B3351](bugs/B3351-refused-unwinds-in-pieces.md). The last of those runs had its fix.
+
 ## The deleted tests
 
 35 tests went with the follower's ledger. Older bug pages still name some. Most held how it sent transactions again, which is no longer promised. Those of cancellations, deep reorgs, restarts and hung clients have successors as strict. Two promises had been left with no test:
