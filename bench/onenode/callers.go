@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/bench/rig"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/lab/callers"
@@ -60,10 +61,10 @@ func (c *callersCommand) under(names string) error {
 	var probing sync.WaitGroup
 	probing.Go(func() { p.run(ctx) })
 	first := c.others.Workload.Height + 1
-	cpuBefore := c.cpu()
+	cpuBefore := rig.CPU(c.pid)
 	start := time.Now()
 	err = c.publish(c.Blocks)
-	cores, peak := float64(c.cpu()-cpuBefore)/float64(time.Since(start)), c.peakResidentBytes()
+	cores, peak := float64(rig.CPU(c.pid)-cpuBefore)/float64(time.Since(start)), rig.PeakResidentBytes(c.pid)
 	stop()
 	probing.Wait()
 	err = errors.Join(err, c.publish(1))

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tessel-network/tessel/bench/rig"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -40,7 +41,7 @@ func (c *partsCommand) Run() error {
 	}
 	defer os.RemoveAll(dir)
 	p, err := readPlan(c.Dir)
-	err = errors.Join(err, copyDir(filepath.Join(dir, node.StateDir), filepath.Join(c.Dir, node.StateDir)))
+	err = errors.Join(err, rig.CopyDir(filepath.Join(dir, node.StateDir), filepath.Join(c.Dir, node.StateDir)))
 	if err != nil {
 		return err
 	}

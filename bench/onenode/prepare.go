@@ -9,11 +9,10 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/bench/rig"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -163,7 +162,7 @@ func withState(dir string, memoryBytes int, f func(*statedb.Store) error) error 
 
 // extend signs, applies and saves so many blocks.
 func (c *prepareCommand) extend(store *blockstore.Store, tree *statedb.Store, shape refchain.Shape, n int, parts blockstore.Parts) error {
-	bodies, diffs := generate(&c.workload, shape, n)
+	bodies, diffs := rig.Generate(&c.workload, shape, n)
 	var batch blockstore.Batch
 	err := tree.Produce(context.Background(), diffs, func(i int, root chain.Hash) (chain.Ref, error) {
 		parent := c.headers[len(c.headers)-1]
@@ -179,23 +178,11 @@ func (c *prepareCommand) extend(store *blockstore.Store, tree *statedb.Store, sh
 	return errors.Join(err, store.Commit(&batch), store.Compact(blockstore.Retention{}))
 }
 
-func generate(w *refchain.Workload, shape refchain.Shape, n int) ([]*chain.Body, []*chain.Diff) {
-	bodies, diffs := make([]*chain.Body, n), make([]*chain.Diff, n)
-	var wg sync.WaitGroup
-	for i := range n {
-		from := *w
-		wg.Go(func() { bodies[i], diffs[i] = from.Next(shape) })
-		w.Skip(shape)
-	}
-	wg.Wait()
-	return bodies, diffs
-}
-
 // writePlan applies the future to a copy of the state.
 func (c *prepareCommand) writePlan() error {
 	p, scratch := plan{Workload: c.workload}, filepath.Join(c.Dir, "scratch")
 	defer os.RemoveAll(scratch)
-	if err := copyDir(filepath.Join(scratch, node.StateDir), filepath.Join(c.Dir, node.StateDir)); err != nil {
+	if err := rig.CopyDir(filepath.Join(scratch, node.StateDir), filepath.Join(c.Dir, node.StateDir)); err != nil {
 		return err
 	}
 	err := withState(scratch, 4<<30, func(tree *statedb.Store) (err error) {
@@ -222,28 +209,10 @@ func (c *prepareCommand) writePlan() error {
 // rootsOf applies a workload's next full blocks.
 func rootsOf(tree *statedb.Store, w *refchain.Workload, n int) (roots []chain.Hash, _ error) {
 	first := w.Height + 1
-	_, diffs := generate(w, refchain.Full, n)
+	_, diffs := rig.Generate(w, refchain.Full, n)
 	err := tree.Produce(context.Background(), diffs, func(i int, root chain.Hash) (chain.Ref, error) {
 		roots = append(roots, root)
 		return chain.Ref{Height: first + uint64(i), Hash: root}, nil
 	})
 	return roots, err
-}
-
-var stateLogs = []string{".extents", ".values", ".history"}
-
-// copyDir links the state's segments, which no later run writes to, and copies the rest.
-func copyDir(to, from string) error {
-	return fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
-		source, target := filepath.Join(from, name), filepath.Join(to, name)
-		switch suffix := filepath.Ext(name); {
-		case err != nil:
-			return err
-		case entry.IsDir():
-			return os.MkdirAll(target, 0o755)
-		case slices.Contains(stateLogs, suffix):
-			return os.Link(source, target)
-		}
-		return vfs.Copy(vfs.Default, source, target)
-	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/bench/rig"
 	"github.com/tessel-network/tessel/seal"
 )
 
@@ -35,7 +36,7 @@ func (c *runCommand) reorg() error {
 		}
 	}
 	go c.profile("reorg", 1+int(4*time.Second/c.Interval))
-	start, cpuBefore := time.Now(), c.cpu()
+	start, cpuBefore := time.Now(), rig.CPU(c.pid)
 	for _, b := range branch {
 		if err := b.SubmitTo(context.Background(), n.nodes[0]); err != nil {
 			return err
@@ -45,7 +46,7 @@ func (c *runCommand) reorg() error {
 	if err := c.await(func(s api.Status) bool { return s.Head == tip }); err != nil {
 		return err
 	}
-	fmt.Printf("reorg s=%.2f cpu_s=%.2f\n", time.Since(start).Seconds(), (c.cpu() - cpuBefore).Seconds())
+	fmt.Printf("reorg s=%.2f cpu_s=%.2f\n", time.Since(start).Seconds(), (rig.CPU(c.pid) - cpuBefore).Seconds())
 	c.next = time.Now().Add(c.Interval)
 	return c.publish(settlingBlocks)
 }
@@ -62,7 +63,7 @@ func (c *runCommand) restart() (err error) {
 	}
 	go func() {
 		err := c.await(func(s api.Status) bool { return s.State == api.Live })
-		fmt.Printf("restart s=%.2f cpu_s=%.2f\n", time.Since(start).Seconds(), c.cpu().Seconds())
+		fmt.Printf("restart s=%.2f cpu_s=%.2f\n", time.Since(start).Seconds(), rig.CPU(c.pid).Seconds())
 		live <- err
 	}()
 	for c.next = start.Add(c.Interval); len(live) == 0 && err == nil; {
