@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -12,16 +13,19 @@ import (
 
 // Genesis defines a chain. It must not be changed once in use.
 type Genesis struct {
-	ChainID     uint64      `json:"chainId"`
-	Block0      Block0      `json:"block0"`
-	Sequencers  []Sequencer `json:"sequencers"`
-	FinalityKey Bytes       `json:"finalityKey"`
+	ChainID    uint64      `json:"chainId"`
+	Block0     Block0      `json:"block0"`
+	Sequencers []Sequencer `json:"sequencers"`
+	// FinalityKey is the founding one. A rules record may replace it; see CurrentFinalityKey.
+	FinalityKey Bytes `json:"finalityKey"`
 	// FinalHeight, unless zero, is a height that finality had reached when the file was published. It tells a node
 	// that has yet to see a certificate which rotations have taken effect. It is no part of the network's identity.
 	FinalHeight uint64 `json:"finalHeight,omitzero"`
 	// MaxFinalAge, unless zero, makes a node's answers stale while the highest final block that it knows is older. That bounds the
 	// time for which the thief of a retired key can mislead a node that hears nobody else. It is no part of the identity either.
 	MaxFinalAge Duration `json:"maxFinalAge,omitzero"`
+	// Rules, unless nil, lets the keys change while nodes run.
+	Rules *Rules `json:"rules,omitzero"`
 
 	network atomic.Pointer[Network] // remembered by Network
 }
@@ -62,12 +66,8 @@ func (g *Genesis) Validate() error {
 	switch {
 	case g.ChainID == 0:
 		return errors.New("chainId is missing or zero")
-	case len(g.FinalityKey) != ed25519.PublicKeySize:
-		return errors.New("finalityKey must be a 32-byte Ed25519 public key")
 	case g.Block0.Height > maxFirstHeight:
 		return fmt.Errorf("block0.height must be at most %d", uint64(maxFirstHeight))
-	case g.FinalHeight > MaxFinalHeight:
-		return fmt.Errorf("finalHeight must be at most %d", MaxFinalHeight)
 	case g.MaxFinalAge < 0:
 		return errors.New("maxFinalAge cannot be negative")
 	case g.Block0.Height == 0 && g.Block0.StateRoot != Hash{}:
@@ -75,11 +75,24 @@ func (g *Genesis) Validate() error {
 	case len(g.Sequencers) == 0 || g.Sequencers[0].FromHeight > g.Block0.Height+1:
 		return fmt.Errorf("sequencers must start with a key for height %d", g.Block0.Height+1)
 	}
-	for i, s := range g.Sequencers {
+	if err := validateKeys(g.Sequencers, g.FinalHeight, g.FinalityKey); err != nil {
+		return err
+	}
+	return g.validateRules()
+}
+
+// validateKeys checks the fields that a genesis and a record share.
+func validateKeys(sequencers []Sequencer, finalHeight uint64, finalityKey Bytes) error {
+	if len(finalityKey) != ed25519.PublicKeySize {
+		return errors.New("finalityKey must be a 32-byte Ed25519 public key")
+	} else if finalHeight > MaxFinalHeight {
+		return fmt.Errorf("finalHeight must be at most %d", MaxFinalHeight)
+	}
+	for i, s := range sequencers {
 		if len(s.PublicKey) != ed25519.PublicKeySize {
 			return fmt.Errorf("sequencers[%d].publicKey must be a 32-byte Ed25519 public key", i)
 		}
-		if i > 0 && s.FromHeight <= g.Sequencers[i-1].FromHeight {
+		if i > 0 && s.FromHeight <= sequencers[i-1].FromHeight {
 			return fmt.Errorf("sequencers[%d].fromHeight must be above the one before", i)
 		}
 	}
@@ -167,15 +180,21 @@ func (g *Genesis) sequencerAt(height uint64) *Sequencer {
 	return &g.Sequencers[i]
 }
 
-// KeysHash tells apart the genesis files of one network, which differ by the
-// sequencer keys that have been appended.
+// KeysHash tells apart the keys that nodes of one network may have: the sequencer
+// keys, and the finality key once that is not the founding one.
 func (g *Genesis) KeysHash() Hash {
-	var b []byte
-	for _, s := range g.Sequencers {
-		b = binary.BigEndian.AppendUint64(b, s.FromHeight)
-		b = append(b, s.PublicKey...)
+	b := appendSequencers(nil, g.Sequencers)
+	if key := *g.finalityKey(); !bytes.Equal(key, g.FinalityKey) {
+		b = append(b, key...)
 	}
 	return sha256.Sum256(b)
+}
+
+func appendSequencers(b []byte, sequencers []Sequencer) []byte {
+	for _, s := range sequencers {
+		b = append(binary.BigEndian.AppendUint64(b, s.FromHeight), s.PublicKey...)
+	}
+	return b
 }
 
 // VerifyHeader returns ErrMismatch unless the sequencer of the header's height
@@ -194,14 +213,14 @@ func (g *Genesis) VerifyHeader(h *Header) error {
 // MaxFinalHeight is the greatest height of a certificate or a checkpoint. A final block must leave room for a child.
 const MaxFinalHeight uint64 = 1<<64 - 2
 
-// VerifyCertificate returns ErrMismatch unless the finality key signed it for
+// VerifyCertificate returns ErrMismatch unless the current finality key signed it for
 // this network, and its height is from the first block's to MaxFinalHeight.
 func (g *Genesis) VerifyCertificate(c *Certificate) error {
 	if c.Block.Height < g.Block0.Height || c.Block.Height > MaxFinalHeight {
 		return fmt.Errorf("certificate for %s names a height that cannot be final: %w", c.Block, ErrMismatch)
 	}
 	// Defence: a certificate of an earlier launch is refused.
-	if c.Network != g.Network() || !signedBy(&g.FinalityKey, c.digest(), c.signature[:], &c.signer) {
+	if c.Network != g.Network() || !signedBy(g.finalityKey(), c.digest(), c.signature[:], &c.signer) {
 		return fmt.Errorf("certificate for %s is forged, or is not signed with this genesis's finality key: %w", c.Block, ErrMismatch)
 	}
 	return nil

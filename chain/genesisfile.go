@@ -22,7 +22,8 @@ func ParseGenesis(saved []byte) (*Genesis, error) {
 	return g, nil
 }
 
-func parseGenesis(saved []byte) (*Genesis, error) {
+// parseFile decodes a file that people edit, strictly, and returns its text.
+func parseFile(saved []byte, into any) ([]byte, error) {
 	text, err := textfile.Decode(saved)
 	if err != nil {
 		return nil, err
@@ -31,14 +32,19 @@ func parseGenesis(saved []byte) (*Genesis, error) {
 	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
-	g := new(Genesis)
-	if err := decoder.Decode(g); err != nil {
+	if err := decoder.Decode(into); err != nil {
 		return nil, withLine(err, text)
 	}
 	if rest := bytes.TrimSpace(text[decoder.InputOffset():]); len(rest) > 0 {
 		return nil, fmt.Errorf("line %d: text follows the JSON object", lineAt(text, int64(bytes.LastIndex(text, rest))))
 	}
-	if err := refuseRepeats(json.NewDecoder(bytes.NewReader(text)), text); err != nil {
+	return text, refuseRepeats(json.NewDecoder(bytes.NewReader(text)), text)
+}
+
+func parseGenesis(saved []byte) (*Genesis, error) {
+	g := new(Genesis)
+	text, err := parseFile(saved, g)
+	if err != nil {
 		return nil, err
 	}
 	if err := g.Validate(); err != nil {
@@ -93,7 +99,7 @@ func withLine(err error, text []byte) error {
 		wanted = "a whole number, without quotes"
 	case t.Kind() == reflect.Struct:
 		wanted = "an object in braces"
-	case t == reflect.TypeFor[[]Sequencer]():
+	case t.Kind() == reflect.Slice && t != reflect.TypeFor[Bytes]():
 		wanted = "a list in brackets"
 	}
 	what := mistyped.Field
