@@ -20,7 +20,7 @@ import (
 // Defaults for the fields of Config that are left zero.
 const (
 	DefaultListen      = "/ip4/0.0.0.0/udp/7340/quic-v1"
-	DefaultHistory     = blockstore.DefaultHistory // a day of blocks
+	DefaultHistory     = blockstore.DefaultHistory // the least that a node keeps by default
 	DefaultScanTime    = time.Duration(0)          // no limit
 	DefaultMaxHeadAge  = time.Minute
 	DefaultMemoryBytes = 1 << 30
@@ -120,7 +120,7 @@ type Config struct {
 	// a file. Set it if you have a recent one. See journal/moving-a-chain.md.
 	Snapshot string
 	// History is how many recent blocks to keep, or AllHistory. DataDir remembers it, and zero keeps what that
-	// last did: DefaultHistory, if it is new.
+	// last did. A new one keeps DefaultHistory, and older blocks up to a quarter of the state's size while the disk has room.
 	History uint64
 	// StateHistory is how many blocks below the finalized one the state can be read and proved at. DataDir remembers
 	// it too, and zero changes nothing. It is off in a new one because each takes disk: see docs/storage.md. Turn it

@@ -13,6 +13,7 @@ type holdings struct {
 	blockstore.Progress
 	top                    uint64 // no saved block is higher, though all may be thousands lower
 	stateHead, oldestState uint64
+	affordable             uint64 // see stages.OldestAffordable
 }
 
 // retain sets how much history the stages keep. A setting that is absent deletes nothing: the directory's last one stands.
@@ -21,7 +22,7 @@ func (c *Config) retain(to *stages.Config, has holdings) {
 	if history == 0 {
 		history = has.history(c.Log)
 	}
-	to.GivenHistory, to.History = &history, cmp.Or(history, DefaultHistory)
+	to.GivenHistory, to.History, to.ExtraHistory = &history, cmp.Or(history, DefaultHistory), history == 0
 	if to.History == AllHistory {
 		to.History = 0
 	}
@@ -90,6 +91,9 @@ func (h holdings) tellLoss(log *slog.Logger, now stages.Config) {
 		final = max(final, min(head, h.Final[0].Last))
 	}
 	keptFrom := min(below(head+1, now.History), below(final, now.StateHistory))
+	if now.ExtraHistory {
+		keptFrom = min(keptFrom, h.affordable)
+	}
 	if now.History > 0 && h.top > 0 && keptFrom > h.first() {
 		log.Warn("this directory has more blocks than its --history keeps, so old ones will be deleted, but for the node's slice",
 			"history", now.History, "blocks", keptFrom-h.first(), "first", h.first(), "last", keptFrom-1)

@@ -123,14 +123,16 @@ func TestOnlyALowerSettingThatIsGivenDeletesAndTheLogSaysHowMuch(t *testing.T) {
 	const top, final = 1_000_000, 999_000
 	dir := func(from uint64, history, stateHistory *uint64, oldest uint64) holdings {
 		return holdings{blockstore.Progress{Applied: final, Checked: chain.Ref{Height: top}, Kept: blockstore.Retention{From: from}, History: history, StateHistory: stateHistory},
-			top + 3000, top, oldest} // the store knows its top only by the page
+			top + 3000, top, oldest, top} // the store knows its top only by the page
 	}
 	none, all := new(uint64(0)), new(uint64(AllHistory))
 	stalled := dir(900_000, nil, none, 900_000)
 	stalled.Applied = 900_000
 	imported := dir(0, none, none, final)
 	imported.Applied, imported.Checked, imported.Final = 800_000, chain.Ref{}, []blockstore.Run{{Last: final}}
-	young := holdings{blockstore.Progress{Applied: 50, StateHistory: none}, 60, 60, 50}
+	young := holdings{blockstore.Progress{Applied: 50, StateHistory: none}, 60, 60, 50, 0}
+	roomy := dir(400_001, none, none, final)
+	roomy.affordable = 400_001
 	for name, c := range map[string]struct {
 		has                   holdings
 		given                 Config
@@ -138,6 +140,8 @@ func TestOnlyALowerSettingThatIsGivenDeletesAndTheLogSaysHowMuch(t *testing.T) {
 		logs                  string
 	}{
 		"a new directory":                   {holdings{}, Config{}, DefaultHistory, 0, ""},
+		"a default one with extra blocks":   {roomy, Config{}, DefaultHistory, 0, ""},
+		"that one, told the usual count":    {roomy, Config{History: DefaultHistory}, DefaultHistory, 0, "blocks=556800 "},
 		"an archive":                        {dir(0, all, none, final), Config{}, 0, 0, ""},
 		"a long history":                    {dir(500_001, new(uint64(500_000)), new(uint64(7)), final-7), Config{}, 500_000, 7, ""},
 		"a release's archive":               {dir(0, nil, none, final), Config{}, 0, 0, "may be an archive"},
@@ -159,6 +163,25 @@ func TestOnlyALowerSettingThatIsGivenDeletesAndTheLogSaysHowMuch(t *testing.T) {
 		c.given.retain(&got, c.has)
 		if got.History != c.history || got.StateHistory != c.stateHistory || !strings.Contains(log.String(), c.logs) || (c.logs == "") != (log.Len() == 0) {
 			t.Errorf("%s keeps %d blocks and %d states, and logs %q", name, got.History, got.StateHistory, log.String())
+		}
+	}
+}
+
+func TestExtraBlocksAreKeptOnlyIfNoCountWasEverGiven(t *testing.T) {
+	for name, c := range map[string]struct {
+		given      uint64
+		remembered *uint64
+		extra      bool
+	}{
+		"a new directory":  {extra: true},
+		"a default one":    {remembered: new(uint64(0)), extra: true},
+		"a given count":    {given: DefaultHistory, remembered: new(uint64(0))},
+		"a remembered one": {remembered: new(uint64(DefaultHistory))},
+	} {
+		var got stages.Config
+		cfg := Config{History: c.given, Log: slog.New(slog.DiscardHandler)}
+		if cfg.retain(&got, holdings{Progress: blockstore.Progress{History: c.remembered}}); got.ExtraHistory != c.extra {
+			t.Errorf("whether %s keeps extra blocks is %t", name, got.ExtraHistory)
 		}
 	}
 }

@@ -57,7 +57,7 @@ type settings struct {
 	Checkpoint checkpoint `group:"Chain" placeholder:"HEIGHT:HASH" help:"A block known to be final. A new node fetches the state there instead of replaying from genesis."`
 	// Off by default: see node.Config.Snapshot and journal/moving-a-chain.md.
 	Snapshot     string        `group:"Chain" placeholder:"FILE|URL" help:"A state file to load if the node has no state. It is checked against the genesis or the checkpoint."`
-	History      history       `group:"Chain" placeholder:"all|BLOCKS" help:"How many recent blocks to keep; all makes an archive. The directory remembers it, and a new one keeps ${history}."`
+	History      history       `group:"Chain" placeholder:"all|BLOCKS" help:"How many recent blocks to keep; all makes an archive. The directory remembers it, and a new one keeps ${history}, or more up to a quarter of the state's size while the disk has room."`
 	StateHistory stateHistory  `group:"Chain" placeholder:"BLOCKS" help:"Also answer reads and proofs at so many blocks below the finalized one. The directory remembers it. A full block takes about 1.8 MB of disk."`
 	MaxHeadAge   time.Duration `group:"Chain" default:"${max_head_age}" help:"The age at which the head counts as stale."`
 	// Off by default: see node.Config.AllowStaleStart and journal/liveness.md.

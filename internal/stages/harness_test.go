@@ -305,7 +305,7 @@ func (n *node) mustBoot() {
 func (n *node) open() (err error) {
 	genesis := n.world.genesis.ref()
 	n.env = &env{now: epoch, rng: rand.New(rand.NewPCG(uint64(len(n.saved)), uint64(len(n.world.blocks))))}
-	if n.store, err = storage.OpenStore(blockstore.Options{FS: n.fs, Dir: "blocks", Genesis: genesis.Hash, SegmentBytes: 8 << 10}, "state"); err != nil {
+	if n.store, err = storage.OpenStore(blockstore.Options{FS: sizedDisk{n.fs, n}, Dir: "blocks", Genesis: genesis.Hash, SegmentBytes: 8 << 10}, "state"); err != nil {
 		return err
 	}
 	if n.state, err = storage.OpenState(statedb.Options{FS: sizedDisk{n.fs, n}, Dir: "state", Genesis: genesis, MemoryBytes: 1 << 20, Workers: 1, Inline: true}); err != nil {

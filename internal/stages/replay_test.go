@@ -31,6 +31,12 @@ func (p planned) Work() (diffBytes, liveBytes int64) {
 	return diffBytes, max(liveBytes, p.node.size)
 }
 
+func (p planned) Stats() statedb.Stats {
+	stats := p.OnDisk.Stats()
+	stats.DiskBytes = max(stats.DiskBytes, p.node.size+stats.UndoBytes)
+	return stats
+}
+
 func (p planned) WindowBytes() int {
 	if p.node.plan.SpillBytes > 0 {
 		return 1

@@ -101,7 +101,7 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 
 	// A stage calls only those that it is given, which were made before it.
 	s.finality = finality.New(shared)
-	saved := history.New(shared, s.finality, history.Config{Blocks: config.History, Given: config.GivenHistory, ScrubBytesPerSecond: config.ScrubBytesPerSecond})
+	saved := history.New(shared, s.finality, history.Config{Blocks: config.History, Extra: config.ExtraHistory, Given: config.GivenHistory, ScrubBytesPerSecond: config.ScrubBytesPerSecond})
 	s.repairer = saved.Repairer()
 	s.headers = headers.New(shared, s.finality, s.repairer)
 	s.payloads = payloads.New(shared, s.finality, s.repairer, s.headers)

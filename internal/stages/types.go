@@ -37,6 +37,8 @@ type Config struct {
 	Patches bool
 	// History is how many recent blocks are kept whole. Zero keeps all.
 	History uint64
+	// ExtraHistory keeps older ones too, up to a share of the state's size and while the disk has room.
+	ExtraHistory bool
 	// GivenHistory is only recorded, as blockstore.Progress.History.
 	GivenHistory *uint64
 	// StateHistory is how many blocks below the finalized one the state can still be read at.
@@ -134,6 +136,9 @@ var (
 
 // HaltOf and Pardon are the rules of halting, for a node that is not running.
 var HaltOf, Pardon = finality.HaltOf, finality.Pardon
+
+// OldestAffordable is the lowest height that Config.ExtraHistory keeps.
+var OldestAffordable = history.OldestAffordable
 
 // Check applies every rule that needs no state to a block, and an embedder's unless that is nil.
 var Check = stage.Check

@@ -60,13 +60,15 @@ type Store interface {
 	Compact(keep blockstore.Retention) error
 	// Overdue reports, without waiting, that Compact has a backlog to drop.
 	Overdue(keep blockstore.Retention) bool
+	// OldestWithin is the lowest height from which the blocks take at most so many bytes, and leave a reserve of the disk free.
+	OldestWithin(bytes, reserveBytes int64) uint64
 }
 
 // State is the keys and values at one block, with the means to go back as far
 // as the last final one. OnDisk is the real one; methods without a comment are
 // those of statedb.Store.
 //
-// Read, Export, ExportInSteps, Ancestor, Hold, Cramped, Head, Durable, FoundDamage, WindowBytes and Work are called by any
+// Read, Export, ExportInSteps, Ancestor, Hold, Cramped, Head, Durable, FoundDamage, WindowBytes, Work and Stats are called by any
 // goroutine at any time, and the rest by one at a time.
 type State interface {
 	Head() chain.Ref
@@ -83,6 +85,7 @@ type State interface {
 	Flush() error
 	WindowBytes() int
 	Work() (diffBytes, liveBytes int64)
+	Stats() statedb.Stats
 	Plan(goal uint64) statedb.Plan
 	// Cramped reports that the disk has no room to spare for history that only a reader wants.
 	Cramped() bool

@@ -72,6 +72,9 @@ func (s *State) WindowBytes() int { return windowBytes }
 // Work reports no progress within a window.
 func (s *State) Work() (diffBytes, liveBytes int64) { return 0, 0 }
 
+// Stats is empty, as nothing is stored.
+func (s *State) Stats() statedb.Stats { return statedb.Stats{} }
+
 // Plan never asks for a window larger than memory.
 func (s *State) Plan(uint64) statedb.Plan { return statedb.Plan{} }
 

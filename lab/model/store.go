@@ -3,6 +3,7 @@ package model
 import (
 	"iter"
 	"maps"
+	"math"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -245,3 +246,6 @@ func (s *Store) Compact(keep blockstore.Retention) error {
 
 // Overdue reports no backlog, as Compact drops everything at once.
 func (s *Store) Overdue(blockstore.Retention) bool { return false }
+
+// OldestWithin has no room for blocks beyond their count.
+func (s *Store) OldestWithin(int64, int64) uint64 { return math.MaxUint64 }

@@ -53,7 +53,7 @@ func (s *simulation) newNode(placed *scenario.Node) (*node, error) {
 		UpMbit: float64(n.Link.Up) / 1e6, DownMbit: float64(n.Link.Down) / 1e6,
 		Hostile: !n.Honest(), Archive: g.History == scenario.Archive,
 	}
-	n.settings = stages.Config{Genesis: s.signer.Genesis, History: tessel.DefaultHistory}
+	n.settings = stages.Config{Genesis: s.signer.Genesis, History: tessel.DefaultHistory, ExtraHistory: g.History == 0}
 	if g.History != 0 {
 		n.settings.History = uint64(max(g.History, 0))
 	}

@@ -39,6 +39,7 @@ func SliceFor(id wire.PeerID) blockstore.Slice {
 // Config is what an operator decides.
 type Config struct {
 	Blocks              uint64  // recent ones that are kept whole; zero keeps all
+	Extra               bool    // so are older ones, by their bytes; see extra.go
 	Given               *uint64 // is recorded as Progress.History
 	ScrubBytesPerSecond int     // zero checks none
 }
@@ -60,8 +61,8 @@ type deps struct {
 // finalized block up is pruned. A peer that fetches the state there needs that payload.
 type History struct {
 	deps
-	blocks   uint64
-	given    *uint64
+	config   Config
+	extra    extra
 	first    uint64 // the height of the chain's first block
 	repairer *Repairer
 	scrubber *Scrubber
@@ -78,7 +79,7 @@ type History struct {
 // New starts from the saver's durable progress.
 func New(s *stage.Shared, f *finality.Tracker, config Config) *History {
 	d, p := deps{s.Loop, s.Store, s.State, s.Tree, s.Head, s.Saver, f}, s.Saver.Durable()
-	h := &History{deps: d, blocks: config.Blocks, given: config.Given, first: s.Genesis.Block0.Height, base: p.Base, under: p.FetchedUnder, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept, held: s.View.LowestScannable}
+	h := &History{deps: d, config: config, first: s.Genesis.Block0.Height, base: p.Base, under: p.FetchedUnder, start: p.Start, applied: p.Applied, checked: p.Checked, kept: p.Kept, held: s.View.LowestScannable}
 	h.repairer = &Repairer{deps: d, history: h, gaps: p.Gaps, lost: p.Lost, check: s.Check}
 	h.scrubber = &Scrubber{deps: d, history: h, repairer: h.repairer, bytesPerSecond: config.ScrubBytesPerSecond, position: p.Scrubbed}
 	return h
@@ -99,7 +100,7 @@ func (h *History) Record(p *blockstore.Progress) {
 	p.Applied = h.applied
 	p.Checked = h.checked
 	p.Kept = h.kept
-	p.History = h.given
+	p.History = h.config.Given
 	p.Gaps = h.repairer.gaps
 	p.Lost = h.repairer.lost
 }
@@ -218,7 +219,7 @@ func (h *History) SeekBelowBase() {
 // MayEndAt has a block's payload fetched and judged, and reports whether a snapshot may make it the base.
 func (h *History) MayEndAt(end *chain.Header) bool { return h.repairer.judgeComingBase(end) }
 
-// Prune narrows what is promised to peers to Config.Blocks. The saver deletes it later.
+// Prune narrows what is promised to peers to what Config keeps. The saver deletes it later.
 // The gap of a skip stays, since the node keeps every header from its start, and its slice.
 func (h *History) Prune() {
 	head, final := h.head.Height(), h.head.Final().Height
@@ -226,10 +227,14 @@ func (h *History) Prune() {
 	if unjudged := h.finality.Unjudged(); len(unjudged) > 0 {
 		final = min(final, unjudged[0].First)
 	}
-	if h.blocks == 0 || head <= h.blocks {
+	if h.config.Blocks == 0 || head <= h.config.Blocks {
 		return
 	}
-	h.kept.From = max(h.kept.From, min(head-h.blocks+1, final))
+	from := min(head-h.config.Blocks+1, final)
+	if h.config.Extra && from > h.kept.From {
+		from = h.extraFrom(from)
+	}
+	h.kept.From = max(h.kept.From, from)
 }
 
 // keeps reports whether the payload at a height up to the head should be on disk.

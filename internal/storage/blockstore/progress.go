@@ -77,7 +77,7 @@ type Progress struct {
 	released releasedProgress // read, and never written
 }
 
-// DefaultHistory is the number of blocks that a node keeps while Progress.History is zero.
+// DefaultHistory is the least number of blocks that a node keeps while Progress.History is zero.
 const DefaultHistory = 43_200
 
 // NoteLost makes gaps of heights at which saved blocks are damaged or missing.

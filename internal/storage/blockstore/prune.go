@@ -133,6 +133,29 @@ func (s *Store) loadPages(segments []segment) error {
 // Overdue reports whether Compact would delete as much as one call may.
 func (s *Store) Overdue(keep Retention) bool { return len(s.due(keep)) == maxRetired }
 
+// OldestWithin is the lowest height from which the blocks take at most so many bytes, and leave a reserve of the
+// disk free. It is zero if all do. It counts the sealed segments, each at the height at which it would be pruned.
+func (s *Store) OldestWithin(bytes, reserveBytes int64) uint64 {
+	prunable := slices.DeleteFunc(slices.Clone(*s.sealed.Load()), func(m summary) bool { return m.Due == 0 })
+	slices.SortFunc(prunable, func(a, b summary) int { return cmp.Compare(a.Due, b.Due) })
+	var held int64
+	for _, m := range prunable {
+		held += int64(m.Bytes)
+	}
+	excess := held - bytes
+	if usage, err := s.logs.fs.GetDiskUsage(s.logs.path); err == nil && usage.AvailBytes < uint64(reserveBytes) {
+		excess = max(excess, reserveBytes-int64(usage.AvailBytes))
+	}
+	var oldest uint64
+	for _, m := range prunable {
+		if excess <= 0 {
+			return oldest
+		}
+		excess, oldest = excess-int64(m.Bytes), m.Due+1
+	}
+	return oldest
+}
+
 func (s *Store) due(keep Retention) (due []segment) {
 	for _, m := range *s.sealed.Load() {
 		if m.Due == 0 || m.Due >= keep.From || len(due) == maxRetired {
