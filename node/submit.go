@@ -80,7 +80,7 @@ func (n *Node) SubmitSegment(_ context.Context, s *segment.Segment) error {
 	return n.call(func() error { return n.core.SubmitSegment(s) })
 }
 
-// SubmitHeader is SubmitBlock for the block whose segments were the last to be
+// SubmitHeader is SubmitBlock for the block whose segments were among the last to be
 // submitted. It fails with api.ErrUnknown if the node does not have them all.
 func (n *Node) SubmitHeader(ctx context.Context, h *chain.Header) error {
 	if err := n.cfg.Genesis.VerifyHeader(h); err != nil {

@@ -68,6 +68,26 @@ func TestAPowerCutJustAfterASubmissionKeepsIt(t *testing.T) {
 	}
 }
 
+func TestHeadersAreTakenAfterTheSegmentsOfEightBlocks(t *testing.T) {
+	n := run(t, config(vfs.NewMem()))
+	var headers []*chain.Header
+	for tip, diff := n.head(), chain.NewDiff(nil); len(headers) < 8; tip = headers[len(headers)-1] {
+		sealed, err := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{Parent: tip, Body: chain.NewBody(nil, diff), Diff: diff, Encrypted: len(headers)%2 == 0})
+		if err == nil {
+			err = n.SubmitSegment(t.Context(), sealed.Segments[0])
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		headers = append(headers, sealed.Header)
+	}
+	for _, h := range headers {
+		if err := n.SubmitHeader(t.Context(), h); err != nil {
+			t.Errorf("block %d: %v", h.Height, err)
+		}
+	}
+}
+
 // countedPropagation counts the blocks and segments that are published.
 type countedPropagation struct {
 	core.Propagation

@@ -10,40 +10,66 @@ import (
 	"github.com/tessel-network/tessel/segment"
 )
 
-// submitted is the segments of the signer's latest attempt, from which the node
-// makes the block once it is given the header. They are consecutive from index 0,
-// and hold at most segment.MaxAttemptBytes. Any goroutine may use it.
+// submittedAttempts is more than a group's leader has under way: the eight that it has proposed, and the open one.
+const submittedAttempts = 16
+
+// submitted is the segments of the signer's latest attempts, from which the node
+// makes a block once it is given the header. Any goroutine may use it.
 type submitted struct {
 	mu       sync.Mutex
+	attempts []*submittedAttempt // oldest first
+}
+
+// submittedAttempt has consecutive segments from index 0, of at most segment.MaxAttemptBytes.
+type submittedAttempt struct {
 	segments []*segment.Segment
 	bytes    int
 }
 
-// add keeps a segment if it begins an attempt, or continues the latest.
+func (s *submitted) find(attempt uint64) int {
+	return slices.IndexFunc(s.attempts, func(a *submittedAttempt) bool { return a.segments[0].Attempt == attempt })
+}
+
+// add keeps a segment if it begins an attempt, or continues one.
 func (s *submitted) add(next *segment.Segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	i := s.find(next.Attempt)
 	if next.Index == 0 {
-		s.segments = nil
-		s.bytes = 0
-	} else if int(next.Index) != len(s.segments) || next.Attempt != s.segments[0].Attempt {
-		return
+		if i >= 0 {
+			s.attempts = slices.Delete(s.attempts, i, i+1)
+		}
+		s.attempts = append(s.attempts, &submittedAttempt{[]*segment.Segment{next}, next.Len()})
+		s.attempts = slices.Delete(s.attempts, 0, max(len(s.attempts)-submittedAttempts, 0))
+	} else if i >= 0 {
+		if a := s.attempts[i]; int(next.Index) == len(a.segments) && a.bytes+next.Len() <= segment.MaxAttemptBytes {
+			a.segments, a.bytes = append(a.segments, next), a.bytes+next.Len()
+		}
 	}
-	if s.bytes+next.Len() <= segment.MaxAttemptBytes {
-		s.segments = append(s.segments, next)
-		s.bytes += next.Len()
+}
+
+// take returns the segments of a run if they are all here. Headers come in order, so it forgets earlier attempts.
+func (s *submitted) take(run segment.Run) []*segment.Segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i := s.find(run.Attempt)
+	if i < 0 || len(s.attempts[i].segments) < run.Count {
+		return nil
 	}
+	s.attempts = slices.Delete(s.attempts, 0, i)
+	return s.attempts[0].segments[:run.Count]
 }
 
 // assemble makes a header's block.
 func (s *submitted) assemble(h *chain.Header) (*chain.Block, error) {
-	s.mu.Lock()
-	held := slices.Clip(s.segments)
-	s.mu.Unlock()
-	if h.Segments == 0 || len(held) < int(h.Segments) || held[0].Attempt != h.Attempt {
+	held := s.take(segment.RunOf(h))
+	if len(held) == 0 {
+		held = s.take(segment.EncryptedRun(h))
+	}
+	if len(held) == 0 {
 		return nil, api.ErrUnknown.With("the segments of block %s have not all been submitted in order; submit them, or the whole block", h.Ref())
 	}
-	b, err := segment.Assemble(h, held[:h.Segments])
+	b, err := segment.Assemble(h, held)
 	if err != nil {
 		return nil, fmt.Errorf("%w; submit the whole block", err)
 	}

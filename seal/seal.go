@@ -5,6 +5,8 @@ package seal
 
 import (
 	"crypto"
+	cryptorand "crypto/rand"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -33,6 +35,9 @@ type Draft struct {
 	// such as generated history. It is valid, but spreads slowly at the tip, which is why it is off.
 	// The time that it saves was not measured, and it has no journal entry.
 	Uncoded bool
+	// Encrypted makes segments that only the header opens, so that they can be published while the header is
+	// still withheld. Nodes of 28fb20fa pass them on, but fetch the block. See journal/sending-ahead.md.
+	Encrypted bool
 }
 
 // Sequencer seals blocks.
@@ -53,8 +58,13 @@ func (s Sequencer) nowMs() uint64 {
 func (s Sequencer) Seal(d Draft) (*Sealed, error) {
 	fields := d.Fields()
 	var segments []*segment.Segment
-	if !d.Uncoded && d.fits() {
-		first := firstSegment(fields, s.nowMs(), rand.Uint64N(draws))
+	switch {
+	case d.Uncoded || !d.fits():
+	case d.Encrypted:
+		// A child's segments name this block's hash, which would otherwise confirm a guess at its transactions.
+		fields.Attempt = salt()
+	default:
+		first := segment.Fields{ID: segment.ID{Attempt: rand.Uint64()}, Parent: d.Parent.Ref(), TimeMs: s.nowMs()}
 		var err error
 		segments, err = SignSegments(fields.Network, s.Key, first, segment.Cut(segment.ContentOf(d.Body, d.Diff)))
 		if err != nil {
@@ -64,17 +74,32 @@ func (s Sequencer) Seal(d Draft) (*Sealed, error) {
 		fields.Segments = uint16(len(segments))
 	}
 	d.Diff.Len() // runs the diff's checks, which Block.Check then finds done
-	// Lag is measured from the header's time, so the clock is read after all
-	// the slow work, at the moment of signing.
+	// Lag is measured from the header's time, so the clock is read at the moment of signing.
 	fields.TimeMs = s.nowMs()
 	if !d.Time.IsZero() {
 		fields.TimeMs = uint64(d.Time.UnixMilli())
 	}
 	block, err := d.Sign(fields, s.Key)
+	if err == nil && d.Encrypted && !d.Uncoded {
+		segments, err = s.Segments(block)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return &Sealed{Block: block, Segments: segments}, nil
+}
+
+// salt is secret, and never zero.
+func salt() uint64 {
+	var b [8]byte
+	cryptorand.Read(b[:])
+	return max(binary.BigEndian.Uint64(b[:]), 1)
+}
+
+// Segments signs a block's encrypted segments, so that any signer can finish publishing it. They are the
+// very ones that Seal made of an Encrypted draft. For any other block, nodes take them in place of its own.
+func (s Sequencer) Segments(b *chain.Block) ([]*segment.Segment, error) {
+	return segment.Encrypt(s.Key, b)
 }
 
 // SignSegments makes consecutive segments, of which the first has the given fields.

@@ -80,20 +80,37 @@ func TestASealedBlocksSegmentsAreSignedAndMakeIt(t *testing.T) {
 	}
 }
 
-func TestAnotherSignerMakesTheSameSegmentsOfABlock(t *testing.T) {
+func TestAnotherSignerMakesSegmentsOfAnyBlockAndTheSameOfAnEncryptedOne(t *testing.T) {
 	now := time.UnixMilli(1e12)
 	first := seal.Sequencer{Key: network.SequencerKey, Now: func() time.Time { now = now.Add(37 * time.Millisecond); return now }}
 	d, workload := draft(), refchain.New(1, refchain.Reference)
 	d.Body, d.Diff = workload.Next(refchain.Sized(chain.MaxPayloadBytes))
 	d.Challenge[0] = 1
-	for _, d.Uncoded = range []bool{false, true} {
+	for _, d.Encrypted = range []bool{false, true} {
 		sealed, err := first.Seal(d)
-		if err != nil || (len(sealed.Segments) == 0) != d.Uncoded {
+		if err != nil {
 			t.Fatal(err)
 		}
 		again, err := seal.Sequencer{Key: network.SequencerKey}.Segments(sealed.Block)
-		if err != nil || !reflect.DeepEqual(again, sealed.Segments) {
-			t.Errorf("%d segments differ from the first %d: %v", len(again), len(sealed.Segments), err)
+		if err != nil || reflect.DeepEqual(again, sealed.Segments) != d.Encrypted {
+			t.Errorf("encrypted: %v; %d segments for the first %d: %v", d.Encrypted, len(again), len(sealed.Segments), err)
 		}
+		if _, err := segment.Assemble(sealed.Header, again); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestTheHashOfAnEncryptedBlockCannotBeWorkedOutFromAGuessAndItsSegments(t *testing.T) {
+	sequencer := seal.Sequencer{Key: network.SequencerKey, Now: func() time.Time { return time.UnixMilli(1e12) }}
+	d := draft()
+	d.Encrypted = true
+	one, err := sequencer.Seal(d)
+	two, other := sequencer.Seal(d)
+	if err != nil || other != nil {
+		t.Fatal(err, other)
+	}
+	if h := one.Header; h.Hash() == two.Header.Hash() || one.Segments[0].Attempt == h.Attempt || one.Segments[0].Attempt != segment.RunOf(h).Attempt {
+		t.Errorf("one draft made the blocks %s and %s; the salt is %d, and the segments' attempt %d", h.Ref(), two.Header.Ref(), h.Attempt, one.Segments[0].Attempt)
 	}
 }

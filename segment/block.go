@@ -2,6 +2,7 @@ package segment
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -92,7 +93,7 @@ func withoutSuperseded(writes []byte, last map[string]int) []byte {
 	return kept
 }
 
-// Assemble makes a header's block from its segments, in order. Body and diff are
+// Assemble makes a header's block from the segments of either of its runs, in order. Body and diff are
 // the signed ones, or else the error is ErrInconsistent. The block has not been
 // checked in any other way.
 func Assemble(h *chain.Header, segments []*Segment) (*chain.Block, error) {
@@ -100,12 +101,17 @@ func Assemble(h *chain.Header, segments []*Segment) (*chain.Block, error) {
 		return nil, fmt.Errorf("%w: block %s has none", ErrInconsistent, h.Ref())
 	}
 	final := segments[len(segments)-1]
-	if b := final.assembled.Load(); b != nil && b.Header == h && len(segments) == int(h.Segments) {
+	final = cmp.Or(final.encrypted, final)
+	if b := final.assembled.Load(); b != nil && b.Header == h && len(segments) == int(final.Index)+1 {
 		return b, nil
 	}
 	contents := make([]Content, len(segments))
 	for i, s := range segments {
-		contents[i] = s.Content
+		plain, err := s.Decrypt(h)
+		if err != nil {
+			return nil, err
+		}
+		contents[i] = plain.Content
 	}
 	b := &chain.Block{Header: h}
 	b.Body, b.Diff = Join(contents)

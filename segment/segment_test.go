@@ -133,7 +133,7 @@ func block(writes, valueBytes, bodyBytes int) *chain.Block {
 	}
 	diff := chain.NewDiff(list)
 	body := chain.NewBody([][]byte{noise(bodyBytes)}, diff)
-	fields := chain.Fields{BodyHash: body.Hash(), DiffHash: diff.Hash()}
+	fields := chain.Fields{BodyHash: body.Hash(), BodyLen: uint32(len(body.Bytes())), DiffHash: diff.Hash(), DiffLen: uint32(len(diff.Bytes()))}
 	return &chain.Block{Header: fields.Sign(key), Body: body, Diff: diff}
 }
 
@@ -192,6 +192,19 @@ func BenchmarkFullBlock(b *testing.B) {
 	b.Run("sign", func(b *testing.B) {
 		for b.Loop() {
 			segmentsOf(full)
+		}
+	})
+	b.Run("encrypt and sign", func(b *testing.B) {
+		for b.Loop() {
+			must(Encrypt(key, full))
+		}
+	})
+	b.Run("decrypt", func(b *testing.B) {
+		encrypted := must(Encrypt(key, full))
+		for b.Loop() {
+			for _, s := range encrypted {
+				must(s.Decrypt(full.Header))
+			}
 		}
 	})
 	b.Run("rebuild", func(b *testing.B) {

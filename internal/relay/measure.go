@@ -166,7 +166,7 @@ func (m *mesh) owes(s *slot, pt *part) bool {
 // node heard of it only afterwards. Anyone can send a new node the last few blocks.
 func (s *slot) replayed(pt *part) bool {
 	a := pt.attempt
-	passed := a.parent.Height < s.tip.Height && (a.timeMs < s.tip.TimeMs || a.id == s.tip.Attempt)
+	passed := a.parent.Height < s.tip.Height && (a.timeMs < s.tip.TimeMs || a.id == segment.RunOf(s.tip).Attempt)
 	// Defence: parents are not blamed for segments from before their time.
 	return passed && s.since.Before(pt.noticedAt)
 }

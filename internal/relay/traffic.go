@@ -183,7 +183,7 @@ func (t *traffic) assembled(h *chain.Header, segments []*segment.Segment) {
 // cost is about what a block takes on a downlink as chunks, and as one answer.
 func (t *traffic) cost(h *chain.Header) (pushed, fetched float64) {
 	fetched = float64(h.PayloadBytes()) * (1 - t.saved) * (1 + packetOverhead)
-	return slotCount * (fetched/segment.Needed + float64(h.Segments)*emptyChunkBytes), fetched
+	return slotCount * (fetched/segment.Needed + float64(segment.RunOf(h).Count)*emptyChunkBytes), fetched
 }
 
 // meter is a rate, as a mean that forgets in some time.

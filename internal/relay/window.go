@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -41,6 +42,8 @@ type attempt struct {
 	sequence     uint64
 	timeMs       uint64
 	header       *chain.Header // nil until it is known
+	count        int           // of its segments, once the header is known
+	encrypted    bool          // likewise
 	parts        []*part       // by index, with no gaps
 	contentBytes int           // as far as is known before every segment is decompressed
 	bytes        int           // of memory
@@ -74,6 +77,8 @@ type part struct {
 	chunks     *[segment.Chunks]*segment.Chunk
 	completeAt time.Time        // when it had enough chunks
 	whole      *segment.Segment // nil until it is rebuilt
+	plain      *segment.Segment // whole, with the block's own content; nil once the block needs it no more
+	decrypting bool             // or has been
 
 	cameWhole  bool     // in one message
 	arrivals   arrivals // mesh
@@ -194,9 +199,15 @@ func (w *window) admit(p *peer, m *segment.Manifest) *part {
 // open returns the part for a verified manifest. If the sequencer has signed two
 // segments under one name, the first stands.
 func (w *window) open(m *segment.Manifest) *part {
+	fresh := w.byID[m.Attempt] == nil
 	a := w.attempt(m.Attempt, m.Parent, m.TimeMs)
 	if a == nil || a.contentBytes > segment.MaxAttemptBytes {
 		return nil
+	}
+	if fresh {
+		if old := w.replacedBy(m); old != nil {
+			w.expect(old.header)
+		}
 	}
 	w.extend(a, int(m.Index)+1)
 	pt := a.parts[m.Index]
@@ -223,7 +234,7 @@ func (w *window) charge(a *attempt, bytes int) {
 	a.bytes += bytes
 	w.bytes += bytes
 	// Defence: segments in flight take bounded memory.
-	for w.bytes > maxWindowBytes && w.attempts[0] != a {
+	for bytes > 0 && w.bytes > maxWindowBytes && w.attempts[0] != a {
 		w.drop(w.attempts[0])
 	}
 }
@@ -280,24 +291,65 @@ func (w *window) extend(a *attempt, count int) {
 	}
 }
 
+// runOf is the run in which a block is coming. A signer publishes the encrypted run of a block that
+// had another only when that one may never be finished, so it then takes the other's place.
+func (w *window) runOf(h *chain.Header) segment.Run {
+	if run := segment.EncryptedRun(h); w.byID[run.Attempt] != nil {
+		return run
+	}
+	return segment.RunOf(h)
+}
+
+// replacedBy returns the attempt in the clear of the block whose encrypted run has a segment, or nil.
+func (w *window) replacedBy(m *segment.Manifest) *attempt {
+	for _, a := range w.attempts {
+		if a.parent == m.Parent && a.header != nil && !a.encrypted && segment.EncryptedRun(a.header).Attempt == m.Attempt {
+			return a
+		}
+	}
+	return nil
+}
+
+func (a *attempt) setHeader(h *chain.Header, run segment.Run) {
+	a.header, a.count, a.encrypted = h, run.Count, run == segment.EncryptedRun(h)
+}
+
+// isWhole reports that the header has come, and that all its segments have been rebuilt.
+func (a *attempt) isWhole() bool {
+	return a.header != nil && len(a.parts) >= a.count && !slices.ContainsFunc(a.parts[:a.count], func(pt *part) bool { return pt.whole == nil })
+}
+
 // expect takes a new, verified header, whose segments should be on their way.
 func (w *window) expect(h *chain.Header) {
-	if h.Segments == 0 || h.Segments > segment.MaxPerAttempt {
+	run := w.runOf(h)
+	if run.Count == 0 {
 		return
 	}
-	if w.byID[h.Attempt] == nil && w.mesh.overdueBy(h.TimeMs) > keepFor {
+	if w.byID[run.Attempt] == nil && w.mesh.overdueBy(h.TimeMs) > keepFor {
 		return // neighbours no longer have its segments
 	}
-	a := w.attempt(h.Attempt, parentOf(h), h.TimeMs)
+	a := w.attempt(run.Attempt, parentOf(h), h.TimeMs)
 	if a == nil || a.header != nil {
 		return
 	}
-	a.header, a.headerAt = h, w.env.Now()
-	w.signed.add(a.headerAt, float64(h.PayloadBytes()), signingTime)
+	a.setHeader(h, run)
+	a.headerAt = w.env.Now()
+	old := w.byID[h.Attempt]
+	replaces := old != nil && old != a && old.parent == a.parent
+	if replaces {
+		w.supersede(old)
+		w.close(old)
+	}
+	if !replaces || old.header == nil {
+		w.signed.add(a.headerAt, float64(h.PayloadBytes()), signingTime)
+	}
+	if a.encrypted {
+		a.hinted = 0 // without the key its segments seemed to have no writes
+	}
 	if body, diff := w.chain.Needs(h); !body && !diff {
 		w.close(a)
 	}
-	w.extend(a, int(h.Segments))
+	w.extend(a, a.count)
 	if a.state == collecting {
 		for _, pt := range a.parts {
 			w.repair.watch(pt)
@@ -307,14 +359,15 @@ func (w *window) expect(h *chain.Header) {
 }
 
 func (w *window) deliver(h *chain.Header) bool {
-	a := w.byID[h.Attempt]
-	if a == nil {
+	run := w.runOf(h)
+	a := w.byID[run.Attempt]
+	if a == nil || run.Count == 0 {
 		return false
 	}
 	if a.header == nil && a.state == collecting {
 		// The header was fetched. The caller may be in the middle of reading the chain.
 		w.env.After(0, func() { w.expect(h) })
-		return h.Segments > 0 && h.Segments <= segment.MaxPerAttempt && a.parent == parentOf(h)
+		return a.parent == parentOf(h)
 	}
 	// Chunks can be dripped at any pace, so only a deadline bounds the wait. On a full downlink a second copy would not help.
 	// Defence: a block that is dripped along is fetched as well.
@@ -409,11 +462,20 @@ func (w *window) holdWhole(pt *part, whole *segment.Segment) {
 	w.advance(pt.attempt)
 }
 
+// publish sends a segment on its way, unless the relay has brought it here already, or all of its block.
+// So a new leader can hand over its predecessor's last blocks, and only what is lacking travels again.
 func (w *window) publish(s *segment.Segment) {
-	pt := w.open(s.Manifest)
-	if pt == nil {
+	if old := w.replacedBy(s.Manifest); old != nil && old.isWhole() {
 		return
 	}
+	pt := w.find(s.ID)
+	if pt == nil || pt.manifest == nil || !pt.manifest.Equal(s.Manifest) {
+		pt = w.open(s.Manifest)
+	}
+	if pt == nil || pt.complete() {
+		return
+	}
+	pt.held = 0 // the new roots are dealt every stripe
 	pt.completeAt = w.env.Now()
 	w.repair.stop(pt)
 	w.uplink.publisher.publish(s.Manifest)
@@ -423,27 +485,64 @@ func (w *window) publish(s *segment.Segment) {
 
 // advance gives the chain the writes that are now in order, and the block once it is whole.
 func (w *window) advance(a *attempt) {
-	if a.abandoned {
+	if a.abandoned && a.isWhole() {
 		w.salvage(a)
 	}
 	if a.state != collecting {
 		return
 	}
-	for a.hinted < len(a.parts) && a.parts[a.hinted].whole != nil {
-		a.hinted++
-		w.chain.Speculate(a.parent, a.id, a.hinted-1, a.parts[a.hinted-1].whole.Writes)
+	id, replaces := a.id, false
+	if a.encrypted {
+		id, replaces = a.header.Attempt, a.header.Segments > 0
+		w.decrypt(a)
 	}
-	if a.state == collecting && a.header != nil && a.hinted >= int(a.header.Segments) {
+	for a.hinted < len(a.parts) && a.parts[a.hinted].readable() != nil {
+		a.hinted++
+		if !replaces { // the chain may have begun on the first run, which was cut elsewhere
+			w.chain.Speculate(a.parent, id, a.hinted-1, a.parts[a.hinted-1].readable().Writes)
+		}
+	}
+	if a.state == collecting && a.header != nil && a.hinted >= a.count {
 		w.assemble(a)
 	}
 }
 
-// salvage assembles a block that was left to be fetched, if its segments have all come first. When they
+// readable is the segment with its block's content, or nil if that is not known yet.
+func (pt *part) readable() *segment.Segment {
+	if pt.attempt.encrypted {
+		return pt.plain
+	}
+	return pt.whole
+}
+
+// decrypt starts on the segments of an encrypted run that have been rebuilt.
+func (w *window) decrypt(a *attempt) {
+	for _, pt := range a.parts[:a.count] {
+		if pt.whole == nil || pt.decrypting {
+			continue
+		}
+		pt.decrypting = true
+		var plain *segment.Segment
+		var err error
+		whole, header := pt.whole, a.header
+		// That takes about an eighth as long as decoding.
+		job := machine.Job{Queue: machine.Compute, Cost: machine.Cost{CodedBytes: whole.Bytes() / 8}}
+		job.Run = func() { plain, err = whole.Decrypt(header) }
+		w.env.Do(job, func() {
+			if err != nil {
+				w.inconsistent(a, err)
+			} else if a.state == collecting {
+				pt.plain = plain
+				w.charge(a, plain.Len())
+				w.advance(a)
+			}
+		})
+	}
+}
+
+// salvage assembles a block that was left to be fetched, since its segments have all come first. When they
 // are late for the whole network, nobody but the publisher could answer.
 func (w *window) salvage(a *attempt) {
-	if slices.ContainsFunc(a.parts[:a.header.Segments], func(pt *part) bool { return pt.whole == nil }) {
-		return
-	}
 	a.abandoned = false
 	if body, diff := w.chain.Needs(a.header); body || diff {
 		w.assemble(a)
@@ -452,9 +551,9 @@ func (w *window) salvage(a *attempt) {
 
 func (w *window) assemble(a *attempt) {
 	a.state, w.assembled, w.overtakenAt = assembling, a.header, a.parts[0].noticedAt
-	segments := make([]*segment.Segment, a.header.Segments)
+	segments := make([]*segment.Segment, a.count)
 	for i := range segments {
-		segments[i] = a.parts[i].whole
+		segments[i] = cmp.Or(a.parts[i].plain, a.parts[i].whole)
 	}
 	w.traffic.assembled(a.header, segments)
 	var block *chain.Block
@@ -506,13 +605,22 @@ func (w *window) abandon(a *attempt) {
 func (w *window) close(a *attempt) {
 	a.state, a.abandoned = closed, false
 	w.repair.suspend(a)
+	for _, pt := range a.parts {
+		if pt.plain != nil {
+			w.charge(a, -pt.plain.Len())
+			pt.plain = nil
+		}
+	}
 }
 
 // Saved stops the work on a block that the chain has.
 func (w *window) Saved(h *chain.Header) {
-	a := w.byID[h.Attempt]
-	if a != nil && h.Segments > 0 && a.parent == parentOf(h) && (a.header == nil || a.header.Hash() == h.Hash()) {
-		a.header = h
+	for _, run := range [...]segment.Run{segment.RunOf(h), segment.EncryptedRun(h)} {
+		a := w.byID[run.Attempt]
+		if a == nil || run.Count == 0 || a.parent != parentOf(h) || (a.header != nil && a.header.Hash() != h.Hash()) {
+			continue
+		}
+		a.setHeader(h, run)
 		w.noteFetched(a)
 		if len(a.parts) > 0 && w.stallsUnproven(a) {
 			w.trustDeliverers(a.parts[0])

@@ -179,7 +179,7 @@ func (a *Adversary) junk(head *chain.Header) wire.Message {
 	case 2:
 		return &wire.GetHeaders{ID: id, Tip: head.Ref(), First: 1, Count: wire.MaxHeaders}
 	case 3:
-		return &wire.Pull{Segment: segment.ID{Attempt: head.Attempt}, Stripes: segment.All, Count: segment.Chunks}
+		return &wire.Pull{Segment: segment.ID{Attempt: segment.RunOf(head).Attempt}, Stripes: segment.All, Count: segment.Chunks}
 	case 4:
 		return &wire.Snapshot{ID: id, Chunk: make([]byte, 128)}
 	case 6:

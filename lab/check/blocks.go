@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/segment"
 )
 
 const (
@@ -132,8 +133,8 @@ func (t *blockTree) add(b *chain.Block, at time.Duration) *block {
 	added.line.blocks = append(added.line.blocks, added)
 	t.byHash[added.Hash] = added
 	t.height = max(t.height, added.Height)
-	if h.Segments > 0 {
-		t.byAttempt[h.Attempt] = added
+	if run := segment.RunOf(h); run.Count > 0 {
+		t.byAttempt[run.Attempt] = added
 	}
 	if t.state != nil {
 		t.state.write(added, b.Diff)

@@ -7,6 +7,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/segment"
 )
 
 const (
@@ -95,7 +96,7 @@ func (p *Policy) backlog(status stages.Status, outlook projection) (b backlog) {
 
 // relaysWell reports that a block is coming through the relay, in segments so large that fetching it would save few bytes.
 func (p *Policy) relaysWell(h *chain.Header) bool {
-	return p.following && h.PayloadBytes() >= int(h.Segments)*largeSegmentBytes && p.relay.Deliver(h)
+	return p.following && h.PayloadBytes() >= segment.RunOf(h).Count*largeSegmentBytes && p.relay.Deliver(h)
 }
 
 // catchUp is a trial of fetching alone, for a backlog that is slow to come although the downlink seems to have room.

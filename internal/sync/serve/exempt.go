@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -62,7 +63,7 @@ func (s *Server) headerOf(p part) *chain.Header {
 }
 
 // mayBeRelayed reports whether a block has segments. One whose header has left memory is taken to have them.
-func mayBeRelayed(h *chain.Header) bool { return h == nil || h.Segments > 0 }
+func mayBeRelayed(h *chain.Header) bool { return h == nil || segment.RunOf(h).Count > 0 }
 
 // mayExempt reports whether a request is only for new blocks, of which its peer has had no copy.
 func (s *Server) mayExempt(c *client, j *job) bool {

@@ -1,0 +1,109 @@
+package relay_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// encrypted is a block in its encrypted run.
+func (w *world) encrypted(b *chain.Block) *block {
+	segments, err := segment.Encrypt(keys.SequencerKey, b)
+	if err != nil {
+		w.Fatal(err)
+	}
+	return &block{b, segments}
+}
+
+// signEncrypted makes the next block as a group's leader does.
+func (w *world) signEncrypted(sizes ...int) *block {
+	b := w.sign(sizes...)
+	fields := b.Header.Fields
+	fields.Segments = 0
+	w.tip = fields.Sign(keys.SequencerKey)
+	return w.encrypted(&chain.Block{Header: w.tip, Body: b.Body, Diff: b.Diff})
+}
+
+func TestEncryptedSegmentsArePassedOnAtOnceAndOpenedByTheirHeader(t *testing.T) {
+	w := newWorld(t)
+	w.reencode = true
+	n := w.newNode()
+	p, child := n.stranger(), n.chosen()
+	child.subscribe(segment.Only(segment.Chunks - 1))
+	blocks := []*block{w.signEncrypted(large, large), w.signEncrypted(tiny)}
+	count := 0
+	for _, b := range blocks {
+		for _, s := range b.segments {
+			p.supply(s, 0, segment.Needed)
+			count++
+		}
+	}
+	w.run(5 * flight)
+	if passed := len(heardOf[*wire.Chunk](child)); passed != count {
+		t.Errorf("of %d segments, %d were rebuilt and passed on before their headers", count, passed)
+	}
+	for _, b := range blocks {
+		p.announce(b)
+		w.run(5 * flight)
+		if !n.has(b) || !slices.Contains(n.speculated, segment.ID{Attempt: b.Header.Attempt}) {
+			t.Errorf("block %d came: %v; the chain was hinted %v", b.Header.Height, n.has(b), n.speculated)
+		}
+	}
+}
+
+func TestAnEncryptedRunTakesThePlaceOfOneThatWasHalfSent(t *testing.T) {
+	for _, headerFirst := range []bool{true, false} {
+		w := newWorld(t)
+		n := w.newNode()
+		p := n.stranger()
+		b := w.sign(large, tiny, large)
+		p.supply(b.segments[0], 0, segment.Needed)
+		p.supply(b.segments[1], 0, segment.Needed/2)
+		if headerFirst {
+			p.announce(b)
+		}
+		w.run(time.Second)
+		for _, s := range w.encrypted(b.Block).segments {
+			p.supply(s, 0, segment.Needed)
+		}
+		if !headerFirst {
+			p.announce(b)
+		}
+		w.run(5 * flight)
+		forget(p)
+		w.run(time.Second)
+		if !n.has(b) || len(heardOf[*wire.Pull](p)) > 0 {
+			t.Errorf("header first: %v; the block came: %v; pulls after that: %d", headerFirst, n.has(b), len(heardOf[*wire.Pull](p)))
+		}
+	}
+}
+
+func TestANewLeadersNodePublishesAgainOnlyWhatTheRelayHadNotBrought(t *testing.T) {
+	for _, encrypt := range []bool{false, true} {
+		for _, came := range []int{0, segment.Needed - 1, segment.Needed} {
+			w := newWorld(t)
+			n := w.newNode()
+			roots := n.suppliers(8, flight)
+			w.run(interval)
+			b := w.sign(large)
+			if encrypt {
+				b = w.signEncrypted(large)
+			}
+			n.stranger().supply(b.segments[0], 0, came)
+			w.run(5 * flight)
+			n.publishHeader(b) // as a standby
+			forget(roots...)
+			for _, s := range w.encrypted(b.Block).segments {
+				n.PublishSegment(s)
+			}
+			w.run(5 * flight)
+			if dealt := len(heardOf[*wire.Chunk](roots...)); (came < segment.Needed && dealt < segment.Needed) || (came == segment.Needed && dealt > 0) {
+				t.Errorf("encrypted: %v; after %d chunks had come, %d were dealt", encrypt, came, dealt)
+			}
+		}
+	}
+}
