@@ -32,8 +32,6 @@ nodes:
 queries: {per_second: 20}
 events:
   - {do: power-cut, group: primary, at: 32050ms}
-  - {do: halt-sequencer, at: 32050ms, for: 1500ms}
-  - {do: move-sequencer, group: near, at: 33500ms}
 limits: # those of fast-day, and what a group may add: 31 or 38 ms, and 118 without its leader
   - {metric: tip_lag_ms.p99, max: 211, to: 9s}
   - {metric: tip_lag_ms.p99, max: 738, from: 10s, to: 13s}

@@ -36,7 +36,7 @@ func (p *process) sign(ctx context.Context, submitURL string) error {
 	defer node.Close()
 	s, err := sequencer.Open(ctx, sequencer.Config{
 		Genesis: keys.Genesis, Key: keys.SequencerKey, Node: node, Group: g, Log: slog.Default(),
-		Dir: filepath.Join(p.DataDir, "signer"), FS: p.disk,
+		Dir: filepath.Join(p.DataDir, "signer"), FS: p.disk, Stream: p.plan.Chain.Stream,
 	})
 	if err != nil {
 		return err

@@ -73,6 +73,9 @@ func comesStraightBack(a scenario.Action) bool {
 // targets ranks nodes within their host, because a host knows only its own. Of
 // the busiest, each host so takes its share.
 func (r *run) targets(step scenario.Step) []int {
+	if step.Event.Leader {
+		return []int{int(r.signers.leader.Load())}
+	}
 	sent := make(map[int]int64)
 	ranked := slices.Clone(r.members)
 	for _, m := range ranked {

@@ -300,6 +300,7 @@ func (m *member) heard(n labnode.Note) {
 	case n.Count != nil:
 		m.count(n.At, n.Count)
 	case n.Signed != nil:
+		m.r.signers.leader.Store(int64(m.Index))
 		m.r.signers.signed(n.Signed)
 	case n.Rotate:
 		select {

@@ -143,6 +143,9 @@ func newRun(plan *scenario.Plan, opts Options) (*run, error) {
 	if plan.Signers() != nil && (opts.Journal != "" || opts.Shipped != "") {
 		return nil, errors.New("a group of signers runs inside the lab's own nodes, so leave out --shipped and --journal")
 	}
+	if len(opts.Hosts) > 1 && slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return e.Leader }) {
+		return nil, errors.New("an event can name the leader only on one host")
+	}
 	if opts.Shipped != "" {
 		if opts.Bare == "" || runtime.GOOS != "linux" || needsSeams(plan) {
 			return nil, errors.New("the shipped program runs only on Linux hosts with nothing emulated, with honest nodes that are only started and killed")

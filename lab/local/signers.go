@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -15,6 +16,8 @@ import (
 type signers struct {
 	r   *run
 	own bulletin[chain.Bytes]
+
+	leader atomic.Int64 // the node of this host whose member has signed last
 
 	mu      sync.Mutex
 	known   map[chain.Hash]bool

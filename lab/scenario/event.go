@@ -125,13 +125,14 @@ var Defects = []Defect{WrongRoot, WrongCount, DuplicateKey, NoWeight, BadSignatu
 
 // Target chooses nodes: those of Group (by default, all honest full nodes) that
 // are in Region, and of those all, or Count or Share of them, at random unless
-// Busiest asks for the ones that have sent the most.
+// Busiest asks for the ones that have sent the most. Leader chooses only the node whose signer leads at the time.
 type Target struct {
 	Group   string  `yaml:"group"`
 	Region  string  `yaml:"region"`
 	Count   int     `yaml:"count"`
 	Share   float64 `yaml:"share"`
 	Busiest bool    `yaml:"busiest"`
+	Leader  bool    `yaml:"leader"`
 }
 
 // Step is one occurrence of an event. A backend waits for At, then for the
@@ -145,7 +146,7 @@ type Step struct {
 }
 
 // Nodes returns the indices of the step's targets. It calls sent, which gives
-// the bytes that a node has sent lately, only to find the busiest.
+// the bytes that a node has sent lately, only to find the busiest. Only a backend knows the leader.
 func (s Step) Nodes(sent func(node int) int64) []int {
 	pool := slices.Clone(s.pool)
 	if s.Event.Busiest {

@@ -91,8 +91,8 @@ type Group struct {
 	Name  string `yaml:"name"`
 	Count int    `yaml:"count"`
 	Role  Role   `yaml:"role"`
-	// Signer gives each node a member of a real group of signers, in runs of real processes. The group fails over
-	// by itself, so halt-sequencer and move-sequencer then only stand in for it in the simulator.
+	// Signer gives each node a member of a group of signers: a real one in runs of real processes, and a model
+	// in the simulator. The group fails over by itself, so halt-sequencer and move-sequencer then do nothing.
 	Signer bool `yaml:"signer"`
 	// Bootstraps is how many of the group's nodes are bootstrap addresses. If
 	// no group has any, three reachable honest nodes are.
@@ -291,6 +291,11 @@ type Chain struct {
 	// StreamFaults is the share of streamed blocks in which the sequencer misbehaves.
 	StreamFaults float64 `yaml:"stream_faults"`
 
+	// Ahead is what a group's leader publishes of a whole block while that is being committed.
+	Ahead Ahead `yaml:"ahead"`
+	// MembersShareLink sends the leader's copies to its members over its node's uplink. Only the simulator can.
+	MembersShareLink bool `yaml:"members_share_link"`
+
 	// History is signed before the run begins.
 	History []Era `yaml:"history"`
 	// Eras are signed from time zero, in turn and over again. The warm-up has
@@ -309,6 +314,16 @@ type Chain struct {
 	MaxWeight   uint64  `yaml:"max_weight"` // each block adds from 1 to this
 	FinalityLag uint64  `yaml:"finality_lag"`
 }
+
+// Ahead is a way of publishing a block before its header.
+type Ahead string
+
+// Encrypted is the default.
+const (
+	Encrypted Ahead = ""
+	Clear     Ahead = "clear"
+	Nothing   Ahead = "nothing"
+)
 
 // Clump has blocks signed so many at a time, Gap apart. A clump begins every
 // Blocks intervals, so the mean rate stays the same.

@@ -136,12 +136,15 @@ func (f *faults) signers() {
 		}
 	}
 	if members == 0 {
+		f.where = "events"
+		f.need(!slices.ContainsFunc(s.Events, func(e Event) bool { return e.Leader }), "only a group of signers has a leader")
 		return
 	}
 	f.where = "signers"
 	f.need(first && (members == 3 || members == 5), "a group has three or five, and one is the sequencer's node")
 	c := &s.Chain
-	f.need(len(c.History) == 0 && !c.Stream && !hasRecorded(c.Eras), "they sign only whole, generated blocks, with no history")
+	f.need(len(c.History) == 0 && !hasRecorded(c.Eras), "they sign only generated blocks, with no history")
+	f.need(c.Ahead == Encrypted || c.Ahead == Clear || c.Ahead == Nothing, "ahead is clear or nothing, or is left out for encrypted segments")
 	f.need(s.Warmup+s.Duration()+s.Settle <= time.Duration(c.FinalityLag)*c.Interval, "nobody certifies their blocks, so finality_lag must outlast the run")
 	for _, e := range s.Events {
 		f.need(e.Do == HaltSequencer || !slices.Contains(chainActions, e.Do), "they cannot do %s", e.Do)

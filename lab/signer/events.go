@@ -133,6 +133,14 @@ func (s *Signer) extend(parent *link, w refchain.Workload, at time.Duration, wei
 		contents[0].Transactions = append(bytes.Clone(contents[0].Transactions), 0)
 	}
 	f.Attempt = s.newAttempt()
+	if c := &s.plan.Chain; s.inGroup && c.Ahead == scenario.Encrypted && !c.Stream && defect == "" {
+		s.release(l, f, key, false)
+		segments, err := segment.Encrypt(key, l.Block)
+		if err != nil {
+			panic(err) // the key is in memory
+		}
+		return l, Signed{Block: l.Block, Segments: segments}
+	}
 	f.Segments = uint16(len(contents))
 	segments := s.signSegments(key, parent, segment.ID{Attempt: f.Attempt}, at, contents)
 	harmless := defect == "" || defect == scenario.WrongChunks || defect == scenario.Equivocation

@@ -63,6 +63,8 @@ type Signer struct {
 	rand  *rand.Rand
 	roots Roots
 
+	inGroup bool
+
 	tip, final  *link
 	rooted      *link // where roots stands
 	abandoned   *link
@@ -90,7 +92,7 @@ const keptBelowFinality = 64
 
 // New starts at genesis. Zero is the wall-clock time of the plan's time zero.
 func New(plan *scenario.Plan, roots Roots, zero time.Time) *Signer {
-	s := &Signer{Network: refchain.NewNetwork(plan.Seed), plan: plan, zero: zero, rand: plan.Rand("signer"), roots: roots}
+	s := &Signer{Network: refchain.NewNetwork(plan.Seed), plan: plan, zero: zero, rand: plan.Rand("signer"), roots: roots, inGroup: plan.Signers() != nil}
 	s.tip = &link{Block: s.Genesis.Block(), after: newWorkload(plan)}
 	s.final, s.rooted = s.tip, s.tip
 	return s
@@ -220,6 +222,15 @@ func (s *Signer) Next(at time.Duration) Output {
 		out.Early = s.begin(at)
 	}
 	return out
+}
+
+// Rewind forgets the block that is being streamed, and those above a height, which nobody may have seen.
+func (s *Signer) Rewind(height uint64) {
+	s.open = nil
+	if tip := s.tip; height < tip.Header.Height {
+		s.tip = tip.ancestor(height)
+		s.rivals = slices.DeleteFunc(s.rivals, func(r *link) bool { return r == tip })
+	}
 }
 
 // fields describes a link whose parent and payload are set, and moves the roots to it.

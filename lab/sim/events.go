@@ -39,6 +39,9 @@ func (s *simulation) scheduleSteps() {
 }
 
 func (s *simulation) targets(step *scenario.Step) (nodes []*node) {
+	if step.Event.Leader {
+		return []*node{s.publisher}
+	}
 	lately := func(i int) int64 { return s.nodes[i].host.Traffic.Sent - s.nodes[i].sentBefore[0] }
 	for _, i := range step.Nodes(lately) {
 		nodes = append(nodes, s.nodes[i])
@@ -60,6 +63,9 @@ func (s *simulation) await(step *scenario.Step) {
 	if undo := s.act(step, nodes); undo != nil && e.For > 0 {
 		s.at(s.net.Now()+e.For, undo)
 	}
+	if s.group != nil {
+		s.group.review()
+	}
 }
 
 // progressed reports whether half of a group's running nodes have applied a
@@ -79,8 +85,14 @@ func (s *simulation) progressed(group string, share float64) bool {
 
 // act carries out a step, and returns what undoes it, if anything does.
 func (s *simulation) act(step *scenario.Step, nodes []*node) (undo func()) {
+	if do := step.Event.Do; s.group != nil && (do == scenario.HaltSequencer || do == scenario.MoveSequencer) {
+		return nil // a group fails over by itself
+	}
 	switch e := step.Event; e.Do {
 	case scenario.HaltSequencer, scenario.HaltFinality, scenario.Reorg, scenario.FlipBack, scenario.BadBlock, scenario.BadBranch:
+		if !s.canSign() {
+			return nil
+		}
 		s.readChallenge()
 		s.publish(s.signer.Do(e, s.net.Now()), e.Defect)
 		return func() { s.signer.Undo(e) }

@@ -18,7 +18,7 @@ type handOver struct {
 
 type call struct {
 	cost machine.Cost
-	do   func(*core.Core)
+	do   func(*core.Core) // may be nil
 }
 
 // readChallenge has the signer ask for the publisher's status. If that is away, its blocks cover no nonce.
@@ -36,8 +36,11 @@ func (s *simulation) submit(calls ...call) {
 	if s.handOver == nil || s.handOver.core != s.publisher.core {
 		s.handOver = &handOver{core: s.publisher.core}
 	}
-	h := s.handOver
-	s.publisher.host.Call(func() {
+	s.handOver.submit(s.publisher, calls...)
+}
+
+func (h *handOver) submit(n *node, calls ...call) {
+	n.host.Call(func() {
 		idle := len(h.calls) == 0
 		h.calls = append(h.calls, calls...)
 		if idle {
@@ -52,7 +55,9 @@ func (h *handOver) next() {
 	}
 	first := h.calls[0]
 	h.core.Env.Do(machine.Job{Queue: machine.Compute, Cost: first.cost, Run: func() {}}, func() {
-		first.do(h.core)
+		if first.do != nil {
+			first.do(h.core)
+		}
 		h.calls = h.calls[1:]
 		h.next()
 	})
@@ -69,7 +74,7 @@ func segmentCall(part *segment.Segment) call {
 // handEarly gives the publisher a segment of a block that is still being built. If the
 // publisher is away, the segment is lost.
 func (s *simulation) handEarly(part *segment.Segment) {
-	if s.publisher.core != nil && !s.publisher.host.Paused() {
+	if s.publisher.runs() {
 		s.submit(segmentCall(part))
 	}
 }

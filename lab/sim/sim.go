@@ -62,6 +62,7 @@ type simulation struct {
 	history   []*chain.Block
 	blocks    *model.Chain
 	handOver  *handOver
+	group     *group // nil for a lone signer
 
 	blocked []*simnet.Rule
 	copies  map[*scenario.Step]map[*node]disk // kept for old-disk steps
@@ -138,6 +139,7 @@ func (s *simulation) prepare() error {
 	}
 	s.publisher = s.nodes[p.Sequencer]
 	s.publisher.record.Sequencer = true
+	s.group = newGroup(s)
 	s.scheduleSigning(p.FirstBlockFrom(-p.Warmup))
 	s.at(0, func() { s.addTraffic(-1) })
 	s.at(p.Duration(), func() { s.addTraffic(+1) })
@@ -200,8 +202,18 @@ func (s *simulation) tick() {
 		}
 		s.options.Watch(at, cores)
 	}
-	s.readChallenge()
-	s.publish(s.signer.Next(at), "")
+	if s.canSign() {
+		s.readChallenge()
+		s.publish(s.signer.Next(at), "")
+	}
+}
+
+func (s *simulation) canSign() bool {
+	if s.group == nil {
+		return true
+	}
+	s.group.review()
+	return s.group.leads
 }
 
 func (s *simulation) survey() {
@@ -229,29 +241,43 @@ func (s *simulation) addTraffic(sign int64) {
 	}
 }
 
-// publish makes new blocks known to the lab, and hands them to the publisher.
+// publish hands new blocks to the publisher, or proposes them to the group.
 func (s *simulation) publish(out signer.Output, defect scenario.Defect) {
+	s.keys = s.signer.Workload()
+	if s.group != nil {
+		for _, b := range out.Blocks {
+			s.group.propose(b, defect)
+		}
+		for _, e := range out.Early {
+			s.group.inTerm(e.At, func() { s.handEarly(e.Segment) })
+		}
+		return
+	}
 	for _, b := range out.Blocks {
-		s.blocks.Add(b.Block)
-		signed := record.BlockOf(b.Header, s.now())
-		signed.Bulk = b.Bulk
-		s.run.Blocks = append(s.run.Blocks, signed)
-		if !b.Defective {
-			_ = s.checker.Signed(s.now(), b.Block) // the descendants of a defective block fail too
-			continue
-		}
-		s.checker.Defective(s.now(), b.Block)
-		if defect == scenario.WrongRoot {
-			s.blocks.MarkWrongRoot(b.Header)
-		}
+		s.release(b, defect, s.now())
 	}
 	if out.Certificate != nil {
 		s.checker.Certified(out.Certificate)
 	}
-	s.keys = s.signer.Workload()
 	s.hand(out.Blocks)
 	for _, e := range out.Early {
 		s.at(e.At, func() { s.handEarly(e.Segment) })
+	}
+}
+
+// release makes a block known to the lab. A node that has it any earlier breaks a promise.
+func (s *simulation) release(b signer.Signed, defect scenario.Defect, signedAt time.Duration) {
+	s.blocks.Add(b.Block)
+	signed := record.BlockOf(b.Header, signedAt)
+	signed.Bulk = b.Bulk
+	s.run.Blocks = append(s.run.Blocks, signed)
+	if !b.Defective {
+		_ = s.checker.Signed(signedAt, b.Block) // the descendants of a defective block fail too
+		return
+	}
+	s.checker.Defective(signedAt, b.Block)
+	if defect == scenario.WrongRoot {
+		s.blocks.MarkWrongRoot(b.Header)
 	}
 }
 

@@ -118,6 +118,12 @@ func (h *Host) SetLink(l scenario.Link) {
 	h.loss, h.jitter = l.Loss, l.Jitter
 }
 
+// Occupy queues another program's bytes at the uplink, and returns when they will have left. None is dropped.
+func (h *Host) Occupy(bytes int) time.Duration {
+	h.up.free = max(h.up.free, h.Now()) + h.up.time(bytes)
+	return h.up.free
+}
+
 func (h *Host) schedule(at time.Duration, ev event) { h.shard.schedule(h.slot, at, ev) }
 
 // settle follows every call into the machine. Sending only now lets the
