@@ -1,14 +1,12 @@
 package fetch
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
-// A small answer is in the network before it can be withdrawn. So once blocks have waited for the disk, small blocks
-// and headers are asked for in small requests, and only while all that is unsaved or asked for fits a window.
+// A small answer is in the network before it can be withdrawn, and any commit may turn out slow. So small blocks and
+// headers are asked for only while all that is unsaved or asked for fits a window. Once blocks have waited for the
+// disk, the requests are small too, so that the window stays full.
 const (
-	// slowSaveMemory is for how long that holds after a wait of slowSave.
+	// slowSaveMemory is for how long requests stay small after a wait of slowSave.
 	slowSaveMemory = 30 * time.Second
 	// windowParts is how many requests fill the window. Larger ones end in clumps, and leave the link idle in between.
 	windowParts = 32
@@ -27,13 +25,12 @@ func (f *Fetcher) window() int {
 
 // roomAt is the bytes that s may yet be asked for.
 func (r *round) roomAt(s *supplier) int {
-	if !r.savesSlowly() {
-		return math.MaxInt
-	}
 	unsaved, wait := r.chain.Unsaved()
 	room := r.window()
 	for _, other := range r.suppliers {
-		if len(other.requests) > 0 || other.suppliedSince(r.now.Add(-wait)) {
+		if len(other.requests) > 0 && other.requests[0].bringsBlocks() && other.requests[0].mustFinish() && !other.suppliedSince(r.now.Add(-wait)) {
+			room += other.requests[0].bytes
+		} else if len(other.requests) > 0 || other.suppliedSince(r.now.Add(-wait)) {
 			room += other.blockBytes
 		}
 	}
@@ -50,7 +47,7 @@ func (r *round) roomAt(s *supplier) int {
 // mostToAsk is the bytes up to which a request to s is filled.
 func (r *round) mostToAsk(s *supplier) int {
 	if !r.savesSlowly() {
-		return s.requestBytes()
+		return min(s.requestBytes(), r.roomAt(s))
 	}
 	return min(s.requestBytes(), r.window()/windowParts, r.roomAt(s))
 }
@@ -65,7 +62,7 @@ func (r *round) mostBlockBytes(s *supplier) int {
 
 // fitsWindow reports that a request is small, and that the window has room for it.
 func (r *round) fitsWindow(s *supplier, bytes int) bool {
-	return r.savesSlowly() && bytes < minRequestBytes && bytes <= r.roomAt(s)
+	return bytes < minRequestBytes && bytes <= r.roomAt(s)
 }
 
 // admits reports that s may be asked for a block of a size. Outside a pause the window holds back no large block,
@@ -76,7 +73,7 @@ func (r *round) admits(s *supplier, bytes int) bool {
 		return true
 	case r.paused:
 		return false
-	case !r.savesSlowly(), bytes >= minRequestBytes:
+	case bytes >= minRequestBytes:
 		return true
 	}
 	_, wait := r.chain.Unsaved()

@@ -51,7 +51,7 @@ func TestAtMostOneMoreSmallBlockFromEachPeerIsUnsavedOnceADiskIsKnownToBeSlow(t 
 }
 
 func TestBugAtMostOneMoreSmallBlockFromEachPeerIsUnsavedAsADiskTurnsSlow(t *testing.T) {
-	testmark.KnownBug(t, "B3063")
+	testmark.Slow(t)
 	for _, slowDisk := range []int{150, 2000} {
 		wantUnsavedLaterWithin(t, 10*kb, 0, slowDisk, 10*kb)
 	}

@@ -111,7 +111,7 @@ func TestAtMostOneMoreSmallBlockFromEachPeerIsUnsavedOnAThinLink(t *testing.T) {
 
 // Until its disk has shown itself slow, a node asks each peer for 64 KiB of headers at once.
 func TestBugAtMostOneMoreSmallBlockFromEachPeerIsUnsavedInTheFirstCommit(t *testing.T) {
-	testmark.KnownBug(t, "B3063")
+	testmark.Slow(t)
 	wantUnsavedWithin(t, 125e3, 2*kb, 2000, 2*kb)
 }
 
