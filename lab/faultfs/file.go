@@ -127,6 +127,7 @@ func (f *file) SyncTo(int64) (bool, error) { return false, nil }
 
 // sync lets the power fail at any time until the real sync has returned.
 func (f *file) sync(real func() error) error {
+	defer func(began time.Time) { f.fs.Syncing.Add(int64(time.Since(began))) }(time.Now())
 	time.Sleep(f.fs.opts.SyncDelay)
 	if f.fs.FailSync.Load() {
 		return &fs.PathError{Op: "sync", Path: f.name, Err: syscall.EIO}

@@ -34,6 +34,8 @@ type Options struct {
 type FS struct {
 	vfs.FS
 	Full, FailSync atomic.Bool
+	// Syncing sums the nanoseconds that syncs have taken.
+	Syncing atomic.Int64
 
 	opts  Options
 	power sync.RWMutex // held for reading by every change

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/net/p2p"
@@ -50,7 +51,7 @@ type process struct {
 
 	noting sync.Mutex
 	notes  *gob.Encoder
-	passed map[string][]int
+	timer  *timer
 }
 
 // Serve runs a node until its orders end or it fails. The caller must then end
@@ -90,6 +91,7 @@ func (p *process) run(orders *gob.Decoder) (err error) {
 		return p.runShipped(ended)
 	}
 
+	p.timer = newTimer(p.Zero, p.plan.Chain.Interval)
 	n, err := node.Start(p.config())
 	if err != nil {
 		return p.failed(err)
@@ -101,6 +103,7 @@ func (p *process) run(orders *gob.Decoder) (err error) {
 	if p.self.Group.Signer {
 		go func() { stop(p.sign(running, n.SubmitURL())) }()
 	}
+	go p.timer.meter(running, p.usage)
 	p.countUntil(ended, running.Done(), p.totals)
 	if cause := context.Cause(running); !errors.Is(cause, context.Canceled) {
 		err = cause
@@ -170,7 +173,14 @@ func (p *process) listen(at netip.AddrPort) (_ net.PacketConn, err error) {
 
 func (p *process) policies(cfg *core.Config, network *p2p.Network) {
 	p.p2p = network
-	cfg.Passed = p.timeSteps(cfg.Passed)
+	own := cfg.Passed
+	cfg.Passed = func(step core.Step, h *chain.Header) {
+		own(step, h)
+		if step == core.Saved {
+			p.note(Note{Fed: true})
+		}
+		p.timer.passed(step, h)
+	}
 	cfg.Propagation = nil
 	if p.plan.Relay == scenario.GossipSub {
 		cfg.Propagation = stock.Over(network, p.plan.Degree)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/scenario"
 )
 
@@ -88,6 +89,5 @@ type Count struct {
 	ByKind   map[string]int64
 	CPU      time.Duration
 	Resident int64 // the peak so far
-	// Passed has, for each step of a block, the milliseconds since its signing.
-	Passed map[string][]int
+	Passages []record.Passage
 }

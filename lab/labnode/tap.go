@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/lab/check"
 	"github.com/tessel-network/tessel/wire"
@@ -78,35 +76,6 @@ func (t tappedMachine) Received(from *machine.Peer, m wire.Message) {
 	t.Machine.Received(from, m)
 }
 
-// timeSteps adds to the node's own observer of a block's way to the head. It leaves out the blocks of the
-// first catch-up and the rivals of a reorg. Any other step is timed, however late or out of order it is.
-func (p *process) timeSteps(own func(core.Step, *chain.Header)) func(core.Step, *chain.Header) {
-	type passage struct {
-		step   core.Step
-		height uint64
-	}
-	timed, arrived := make(map[passage]bool), false
-	return func(step core.Step, h *chain.Header) {
-		own(step, h)
-		if step == core.Saved {
-			p.note(Note{Fed: true})
-		}
-		signed := time.UnixMilli(int64(h.TimeMs))
-		isNew := time.Since(signed) <= 5*p.plan.Chain.Interval
-		arrived = arrived || isNew && step == core.Answerable
-		if timed[passage{step, h.Height}] || signed.Before(p.Zero) || !isNew && !arrived {
-			return
-		}
-		timed[passage{step, h.Height}] = true
-		p.noting.Lock()
-		defer p.noting.Unlock()
-		if p.passed == nil {
-			p.passed = make(map[string][]int)
-		}
-		p.passed[string(step)] = append(p.passed[string(step)], int(time.Since(signed).Milliseconds()))
-	}
-}
-
 // countUntil sends a Count just before each signing, until either channel closes.
 func (p *process) countUntil(a, b <-chan struct{}, totals func() Count) {
 	const early = 20 * time.Millisecond // so that counting never competes with a block
@@ -124,7 +93,7 @@ func (p *process) countUntil(a, b <-chan struct{}, totals func() Count) {
 			return
 		}
 		total := totals()
-		added := &Count{total.In - last.In, total.Out - last.Out, total.Served - last.Served, make(map[string]int64), total.CPU - last.CPU, total.Resident, total.Passed}
+		added := &Count{total.In - last.In, total.Out - last.Out, total.Served - last.Served, make(map[string]int64), total.CPU - last.CPU, total.Resident, total.Passages}
 		for kind, bytes := range total.ByKind {
 			added.ByKind[kind] = bytes - last.ByKind[kind]
 		}
@@ -165,9 +134,7 @@ func (p *process) totals() Count {
 	if runtime.GOOS == "linux" {
 		c.Resident = peakResident(os.Getpid())
 	}
-	p.noting.Lock()
-	defer p.noting.Unlock()
-	c.Passed, p.passed = p.passed, nil
+	c.Passages = p.timer.take()
 	return c
 }
 

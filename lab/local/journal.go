@@ -93,7 +93,7 @@ func (r *run) keepJournal(ctx context.Context) {
 func (r *run) snapshot() *record.Run {
 	r.mu.Lock()
 	s := *r.record
-	s.BytesByKind, s.Checked, s.Passed, s.Nodes = maps.Clone(s.BytesByKind), maps.Clone(s.Checked), nil, nil
+	s.BytesByKind, s.Checked, s.Nodes = maps.Clone(s.BytesByKind), maps.Clone(s.Checked), nil
 	s.Violations, s.Hosts = slices.Clone(s.Violations), []record.Host{r.host}
 	r.mu.Unlock()
 	for _, m := range r.members {

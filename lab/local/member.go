@@ -337,7 +337,7 @@ func (m *member) count(at time.Duration, c *labnode.Count) {
 	if measured {
 		m.cpu += c.CPU
 	}
-	live := m.live
+	m.record.Passages = append(m.record.Passages, c.Passages...)
 	m.mu.Unlock()
 	if !measured || !m.Honest() {
 		return
@@ -346,13 +346,6 @@ func (m *member) count(at time.Duration, c *labnode.Count) {
 	defer r.mu.Unlock()
 	for kind, bytes := range c.ByKind {
 		r.record.BytesByKind[kind] += bytes
-	}
-	for step, lags := range c.Passed {
-		for _, ms := range lags {
-			if live {
-				r.record.Pass(step, ms)
-			}
-		}
 	}
 }
 

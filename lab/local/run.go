@@ -122,7 +122,7 @@ func newRun(plan *scenario.Plan, opts Options) (*run, error) {
 	r.layout = labnode.Layout{Hosts: opts.Hosts, CarrierMTU: cmp.Or(opts.CarrierMTU, netem.MaxCarrierMTU), Bare: opts.Bare}
 	r.record = &record.Run{
 		Scenario: plan.Name, Backend: "hosts", Seed: plan.Seed, To: plan.Duration(), End: plan.Duration() + plan.Settle,
-		BytesByKind: make(map[string]int64), Passed: make(map[string]record.Histogram),
+		BytesByKind: make(map[string]int64),
 	}
 	switch {
 	case len(opts.Hosts) == 0:

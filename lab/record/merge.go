@@ -56,6 +56,9 @@ func (r *Run) add(p *Run, correct func(*time.Duration)) {
 		for i := range n.Steps {
 			correct(&n.Steps[i].At)
 		}
+		for i := range n.Passages {
+			correct(&n.Passages[i].At)
+		}
 	}
 	r.Blocks = append(r.Blocks, p.Blocks...)
 	r.Nodes = append(r.Nodes, p.Nodes...)
@@ -69,16 +72,6 @@ func (r *Run) add(p *Run, correct func(*time.Duration)) {
 	}
 	for what, count := range p.Checked {
 		r.Checked[what] += count
-	}
-	middle := (p.From + p.To) / 2
-	shift := middle
-	correct(&shift)
-	for step, lags := range p.Passed {
-		for ms, count := range lags {
-			for range count {
-				r.Pass(step, ms+int((shift-middle).Milliseconds()))
-			}
-		}
 	}
 }
 

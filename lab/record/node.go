@@ -33,6 +33,28 @@ type Node struct {
 	Progress []Progress // only while it catches up
 
 	Footprints []Footprint // of real processes
+	Passages   []Passage   // the same
+}
+
+// Passage is a block's first time through a step in a node.
+type Passage struct {
+	Block BlockID
+	Step  string
+	At    time.Duration
+	// Used is what the process did since the block's signing, for any block. Only the last step has it.
+	Used Usage
+}
+
+// Usage is the work of a process. Its times are sums over threads.
+type Usage struct {
+	CPU, Queued time.Duration // on a core, and waiting for one
+	Syncing     time.Duration
+	In, Out     int64 // bytes at the IP layer, on an emulated link
+}
+
+// Since is what has been added to an earlier reading.
+func (u Usage) Since(before Usage) Usage {
+	return Usage{u.CPU - before.CPU, u.Queued - before.Queued, u.Syncing - before.Syncing, u.In - before.In, u.Out - before.Out}
 }
 
 // Footprint is what a node's process held at one time.

@@ -42,7 +42,7 @@ type Run struct {
 
 	// BytesByKind is what honest nodes received, by kind of message.
 	BytesByKind map[string]int64
-	// Passed is the nodes' own account of where the lag went; see Pass.
+	// Passed is simulated nodes' account of where the lag went; see Pass. Real ones have Passages.
 	Passed map[string]Histogram
 
 	// The checker's findings.

@@ -42,6 +42,7 @@ type Report struct {
 	Limits      []Verdict            `json:"limits,omitempty"`
 	Groups      map[string]Figures   `json:"groups,omitempty"`
 	StepsMs     map[string]Quantiles `json:"steps_ms,omitempty"`
+	Timings     []Timing             `json:"timings,omitempty"`
 	BytesByKind map[string]int64     `json:"bytes_by_kind,omitempty"`
 	Checked     map[string]int64     `json:"checked,omitempty"`
 	Hosts       *Hosts               `json:"hosts,omitempty"`
@@ -61,7 +62,7 @@ func New(run *record.Run, s *scenario.Scenario) *Report {
 		Checked: run.Checked, Warnings: slices.Clone(run.Warnings), timeline: t,
 	}
 	r.countBans(run)
-	r.timeSteps(run)
+	r.StepsMs, r.Timings = t.stepsMs(), t.timings()
 	for _, l := range s.Limits {
 		r.Limits = append(r.Limits, t.judge(l))
 	}
@@ -79,18 +80,6 @@ func New(run *record.Run, s *scenario.Scenario) *Report {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d of %d hosts were short of CPU, so lag is overstated", r.Hosts.Short, r.Hosts.Count))
 	}
 	return r
-}
-
-// timeSteps finds how long after their signing blocks passed each point in a node.
-func (r *Report) timeSteps(run *record.Run) {
-	r.StepsMs = make(map[string]Quantiles)
-	for step, histogram := range run.Passed {
-		var lags []float64
-		for _, ms := range slices.Sorted(maps.Keys(histogram)) {
-			lags = append(lags, slices.Repeat([]float64{float64(ms)}, histogram[ms])...)
-		}
-		r.StepsMs[step] = Quantiles{quantile(lags, 0.5), quantile(lags, 0.99)}
-	}
 }
 
 func (r *Report) countBans(run *record.Run) {
@@ -170,6 +159,9 @@ func (r *Report) WriteTable(out io.Writer) {
 	}
 	for _, warning := range r.Warnings[:min(len(r.Warnings), shown)] {
 		fmt.Fprintf(w, "  warning: %s\n", warning)
+	}
+	for _, t := range r.Timings {
+		t.write(w)
 	}
 }
 
