@@ -67,9 +67,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 ## Not yet settled
 
-- **A damaged node once never reached the tip** (promise 5), in `storm-liars` with seed 1009, in one run of four. It was pruned, had no checkpoint and no UDP, and had lost its blocks and had bits flipped in an `.extents` file.
-  For over 70 s its head stayed at its finalized block, with 87 blocks saved above that. It applied about 62 of them and began again, over and over, while it downloaded 2 MB/s and banned liars for false state. It gave no wrong answer.
-  The likely cause is [a patch](patching-at-the-head.md) that counts as progress, so that the salvage never begins, though the batch of blocks fails again. That is not traced, and has no test.
 Those that could have lost data or answered wrongly [have been tried](fates.md#sightings-that-were-settled-later). By reading, the rest cost only time.
 
 - Some alarms of [the last checks of every promise](last-check.md) were put down to load or to the rig only by inference.

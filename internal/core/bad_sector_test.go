@@ -305,6 +305,55 @@ func TestOnlyTheLostKeysAreRefusedUntilASalvageTakesOverFromSilentPeers(t *testi
 	w.expectSound() // from its own blocks
 }
 
+// slowReads is a machine whose reads take a hundred times as long.
+type slowReads struct{ machine.Env }
+
+func (e slowReads) Do(job machine.Job, done func()) {
+	job.Cost.ReadBytes *= 100
+	e.Env.Do(job, done)
+}
+
+// Honest peers do the same once they have finalized a change to a lost key.
+func TestPeersThatKeepSendingUselessPartsDoNotPutOffTheSalvage(t *testing.T) {
+	testmark.Slow(t)
+	for name, c := range map[string]struct {
+		peers, sectors int
+		slow           bool
+		useless        func(proof.Prefix) bool
+	}{
+		"quicker than they are checked": {4, 6, true, func(proof.Prefix) bool { return true }},
+		"beside sound ones":             {2, 20, false, func(p proof.Prefix) bool { return p.Bits>>(64-p.Len)&1 == 1 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newSectorWorld(t, 8, c.peers, func(cfg *core.Config) { cfg.Stages.History = 0 })
+			for _, n := range w.peers {
+				changeChunks(n, func(m *wire.Snapshot, chunk *proof.Chunk) bool {
+					if !w.lostState && c.useless(chunk.Prefix) {
+						m.Block.Hash, chunk.Entries = chain.Hash{1}, nil
+					}
+					return true
+				})
+			}
+			usual := w.victim.Env
+			if w.writes = 0; c.slow {
+				w.victim.Env = slowReads{usual}
+			}
+			w.spoil(".extents", c.sectors, false)
+			for began := w.net.Now(); !w.lostState; w.play(w.interval) {
+				for range 30 {
+					_ = w.query(w.victim.height(), w.random.IntN(sectorKeys))
+				}
+				if w.net.Now()-began > 2*patch.Patience {
+					t.Fatal("it still waits for parts")
+				}
+			}
+			w.victim.Env = usual
+			w.play(2 * time.Second)
+			w.expectSound()
+		})
+	}
+}
+
 func TestALoneArchiveSoonRepairsABadSectorFromItsOwnBlocks(t *testing.T) {
 	testmark.Slow(t)
 	w := newSectorWorld(t, 7, 1, func(cfg *core.Config) { cfg.Stages.History = 0 })

@@ -19,10 +19,11 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/proof"
 )
 
 const (
-	// Patience is for how long peers may supply nothing.
+	// Patience is for how long peers may supply nothing new.
 	Patience = 10 * time.Second
 	// lonePatience is that of a node that hears nobody. One that has just started finds its former peers in less.
 	lonePatience = 4 * time.Second
@@ -61,8 +62,9 @@ type Patcher struct {
 
 // episode lasts from when damage is met until none is left.
 type episode struct {
-	began      time.Time // zero if there is none
-	suppliedAt time.Time // or when parts were first wanted
+	began      time.Time             // zero if there is none
+	suppliedAt time.Time             // or when parts were first wanted
+	met        map[proof.Prefix]bool // wants that have ended once; a part of a page that stays damaged may be wanted again
 	wants      []statedb.Want
 	parts      []statedb.Part  // for the next job
 	fork       *blocktree.Node // losingFork at the last job
@@ -140,7 +142,7 @@ func (p *Patcher) Step() {
 		return
 	}
 	if isNew {
-		e.began = p.loop.Now()
+		e.began, e.met = p.loop.Now(), map[proof.Prefix]bool{}
 	}
 	if isNew && damage.Error() != p.reported { // a reader of an earlier version may meet what has been replaced
 		p.reported = damage.Error()
@@ -177,6 +179,7 @@ func (p *Patcher) run(fork *blocktree.Node) {
 	}
 	e.parts, e.reviewDue, e.fork, p.working = nil, false, fork, true
 	p.applier.DropBranch()
+	began := p.loop.Now()
 	var result statedb.Patched
 	var err error
 	p.loop.DoState(cost, func() { result, err = p.state.Patch(supply) }, func() {
@@ -185,15 +188,32 @@ func (p *Patcher) run(fork *blocktree.Node) {
 		case errors.Is(err, statedb.ErrCorrupt):
 			p.giveUp(err.Error())
 		case p.loop.Succeeded(err):
-			p.take(result, reviewed)
+			p.take(result, reviewed, began)
 		}
 	})
 }
 
-// take follows a job.
-func (p *Patcher) take(result statedb.Patched, reviewed bool) {
+// advances reports that a job has supplied some want for the first time.
+func (e *episode) advances(result statedb.Patched) bool {
+	if result.Taken == 0 {
+		return false
+	}
+	left, before := map[proof.Prefix]bool{}, len(e.met)
+	for _, w := range result.Wants {
+		left[w.Prefix] = true
+	}
+	for _, w := range e.wants {
+		if !left[w.Prefix] {
+			e.met[w.Prefix] = true
+		}
+	}
+	return len(e.met) > before
+}
+
+// take follows a job, which had all that peers had sent when it began.
+func (p *Patcher) take(result statedb.Patched, reviewed bool, began time.Time) {
 	e, now := &p.episode, p.loop.Now()
-	if result.Taken > 0 || len(e.wants) == 0 {
+	if e.advances(result) || len(e.wants) == 0 {
 		e.suppliedAt = now
 	}
 	e.wants, e.taken = result.Wants, e.taken+result.Taken
@@ -217,7 +237,7 @@ func (p *Patcher) take(result statedb.Patched, reviewed bool) {
 			p.loop.Log.Info("the damaged parts of the state have been replaced from peers", "parts", e.taken, "took", now.Sub(e.began))
 		}
 		p.end(false)
-	case now.Sub(e.suppliedAt) >= Patience && len(e.parts) == 0:
+	case began.Sub(e.suppliedAt) >= Patience:
 		p.giveUp("no peer has supplied them")
 	case now.Sub(e.suppliedAt) >= lonePatience && !e.heard:
 		p.giveUp("the node hears no peer")
