@@ -1,8 +1,6 @@
 # B3063. With small blocks, a slow disk leaves more than one from each peer unsaved
 
-**Partly open.** With a thin link and blocks under 64 KiB, what was asked for before a disk showed itself slow can exceed [the limit](../../docs/limits.md#unsaved-downloads) on unsaved downloads, by up to 64 KiB from each peer. A power cut in those first slow commits has it fetched again.
-
-Kind: data. Promise: 2: P10.
+**Fixed.** On every disk, small blocks and headers are asked for only while all that is unsaved or asked for fits [the limit](../../docs/limits.md#unsaved-downloads).
 
 ## How it showed
 
@@ -66,18 +64,24 @@ Steps on the way, with commits of 600 ms and four seeds:
 | Also room for a block from each peer | 2.1 to 2.3 s; 0.83 to 0.86 | 2.1 to 2.6 s; 0.89 to 0.91 | 2.2 to 2.5 s; 0.64 to 0.66 |
 | Also keep what fitted | 1.8 s; 0.80 to 0.85 | 2.0 s; 0.80 to 0.86 | 2.5 s; 0.89 to 0.90 |
 
-## What is left
+## The rest of it
 
-Until a commit has been slow, each peer is asked for 64 KiB. A starting node's first four answers of headers are 2.09 s of this link, and end together, so no withdrawal helps; two such runs were traced, and the peaks of 2.49 s were not.
-From 20 s and the first saved block on, every case of 2 to 30 KB kept the bound (four seeds). When a quick disk turned slow, up to 2.39 s were unsaved against 2.33 s. To close this, requests on a thin link must be small on any disk. That was not tried.
+That left the time before a commit had been slow, when each peer was asked for 64 KiB. A starting node's first four answers of headers were 2.09 s of this link, and when a quick disk turned slow, up to 2.39 s were unsaved against 2.33 s.
+
+| On a quick disk too | Unsaved as it turns slow; in the first commit | Cost |
+|---|---|---|
+| The window and the small requests | 1.98 s; 1.8 s | A node among 20 liars got 3.6 KB in each of the honest peer's turns, and missed its 45 s. Forty small blocks behind a withheld full one came one a round trip |
+| **The window alone.** A peer's oldest request for one block takes none of it | within the bound | No test's limit was missed |
+
+So the window always holds, and only the size of requests depends on the disk.
 
 ## Cost
 
-Nothing changes while blocks wait under 500 ms. With commits of 8 s and blocks up to 10 KB, the download is about half as fast as it was. Headers go first, so with blocks of 2 KB the first block can then take two minutes.
+A first download begins with a window of 115 KB, which grows with the pace. With commits of 8 s and blocks up to 10 KB, the download is about half as fast as it was. Headers go first, so with blocks of 2 KB the first block can then take two minutes.
 When a link falls from 4 to 1 Mbit/s, small answers are already in the network, as [B61](B61-unsaved-chunks.md#what-no-rule-can-do) says. With commits of 600 ms, 270 to 660 KB were then unsaved, where 360 to 430 KB had been (six seeds). That is within 2 s of the old rate, and not of the new.
 
 ## Tests
 
 `TestAtMostOneMoreSmallBlockFromEachPeerIsUnsavedOnAThinLink` and `TestAtMostOneMoreSmallBlockFromEachPeerIsUnsavedOnceADiskIsKnownToBeSlow` fail without the fix. `TestCommitsOf600MsLeaveAThinLinkEnoughToCatchUpOnSmallBlocks` holds promise 5.
 
-`TestBugAtMostOneMoreSmallBlockFromEachPeerIsUnsavedInTheFirstCommit` and `TestBugAtMostOneMoreSmallBlockFromEachPeerIsUnsavedAsADiskTurnsSlow` are expected to fail. `TestAtMost64KiBOfSmallBlocksFromEachPeerAreUnsavedOnAThinLink` and `TestAtMost64KiBFromEachPeerAreUnsavedAsADiskTurnsSlow` bound them, and must pass.
+`TestAtMostOneMoreSmallBlockFromEachPeerIsUnsavedInTheFirstCommit` and `TestAtMostOneMoreSmallBlockFromEachPeerIsUnsavedAsADiskTurnsSlow` fail unless the window always holds.

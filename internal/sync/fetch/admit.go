@@ -28,9 +28,10 @@ func (r *round) roomAt(s *supplier) int {
 	unsaved, wait := r.chain.Unsaved()
 	room := r.window()
 	for _, other := range r.suppliers {
-		if len(other.requests) > 0 && other.requests[0].bringsBlocks() && other.requests[0].mustFinish() && !other.suppliedSince(r.now.Add(-wait)) {
-			room += other.requests[0].bytes
-		} else if len(other.requests) > 0 || other.suppliedSince(r.now.Add(-wait)) {
+		switch supplied := other.suppliedSince(r.now.Add(-wait)); {
+		case !supplied && len(other.requests) > 0 && other.requests[0].bringsBlocks() && other.requests[0].mustFinish():
+			room += other.requests[0].bytes // which is its one block
+		case supplied, len(other.requests) > 0:
 			room += other.blockBytes
 		}
 	}

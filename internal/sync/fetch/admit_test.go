@@ -50,16 +50,11 @@ func TestAtMostOneMoreSmallBlockFromEachPeerIsUnsavedOnceADiskIsKnownToBeSlow(t 
 	}
 }
 
-func TestBugAtMostOneMoreSmallBlockFromEachPeerIsUnsavedAsADiskTurnsSlow(t *testing.T) {
+func TestAtMostOneMoreSmallBlockFromEachPeerIsUnsavedAsADiskTurnsSlow(t *testing.T) {
 	testmark.Slow(t)
 	for _, slowDisk := range []int{150, 2000} {
 		wantUnsavedLaterWithin(t, 10*kb, 0, slowDisk, 10*kb)
 	}
-}
-
-func TestAtMost64KiBFromEachPeerAreUnsavedAsADiskTurnsSlow(t *testing.T) {
-	testmark.Slow(t)
-	wantUnsavedLaterWithin(t, 10*kb, 0, 2000, 64*kb)
 }
 
 // A link with 1.5 times the chain's rate must still be enough.

@@ -106,20 +106,14 @@ func TestAtMostOneMoreBlockFromEachPeerIsUnsavedOnAThinLink(t *testing.T) {
 
 func TestAtMostOneMoreSmallBlockFromEachPeerIsUnsavedOnAThinLink(t *testing.T) {
 	testmark.Slow(t)
-	wantUnsavedWithin(t, 125e3, 10*kb, 350, 10*kb)
+	for _, slowDisk := range []int{150, 350, 2000} {
+		wantUnsavedWithin(t, 125e3, 10*kb, slowDisk, 10*kb)
+	}
 }
 
-// Until its disk has shown itself slow, a node asks each peer for 64 KiB of headers at once.
-func TestBugAtMostOneMoreSmallBlockFromEachPeerIsUnsavedInTheFirstCommit(t *testing.T) {
+func TestAtMostOneMoreSmallBlockFromEachPeerIsUnsavedInTheFirstCommit(t *testing.T) {
 	testmark.Slow(t)
 	wantUnsavedWithin(t, 125e3, 2*kb, 2000, 2*kb)
-}
-
-func TestAtMost64KiBOfSmallBlocksFromEachPeerAreUnsavedOnAThinLink(t *testing.T) {
-	testmark.Slow(t)
-	for _, slowDisk := range []int{150, 350, 2000} {
-		wantUnsavedWithin(t, 125e3, 10*kb, slowDisk, 64*kb)
-	}
 }
 
 // Each commit is then three fsyncs of 200 ms. A link with 1.5 times the chain's rate must still be enough.
