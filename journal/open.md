@@ -7,12 +7,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 <!-- generated from journal/bugs by go generate -->
 
-**These lose data, or give a wrong answer.**
-
-| | What is left, and how to avoid it | State | Promise |
-|---|---|---|---|
-| [B3063](bugs/B3063-unsaved-small-blocks.md) | With a thin link and blocks under 64 KiB, what was asked for before a disk showed itself slow can exceed [the limit](../docs/limits.md#unsaved-downloads) on unsaved downloads, by up to 64 KiB from each peer. A power cut in those first slow commits has it fetched again. | partly open | 2: P10 |
-
 **These stop the chain or finality.**
 
 | | What is left, and how to avoid it | State | Promise |

@@ -707,7 +707,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3060](B3060-absent-flag-deletes-an-archive.md) | One start without `--history all` deleted an archive's blocks | fixed |
 | [B3061](B3061-genesis-read-as-another-chain.md) | A hand-edited genesis file could start another chain | fixed |
 | [B3062](B3062-resigned-final-header.md) | A final header that a stolen key signed again cost a node its directory | fixed |
-| [B3063](B3063-unsaved-small-blocks.md) | With small blocks, a slow disk leaves more than one from each peer unsaved | partly open |
+| [B3063](B3063-unsaved-small-blocks.md) | With small blocks, a slow disk leaves more than one from each peer unsaved | fixed |
 | [B3064](B3064-retention-after-losses.md) | A start without the settings could still delete more than before | fixed |
 | [B3065](B3065-ended-hold-blames-finality.md) | A scan that a full disk had ended blamed finality | fixed |
 | [B3080](B3080-hung-disk-lets-the-refusal-lapse.md) | With a hung disk a node turned ready again, and answered from 550 blocks back | fixed |
@@ -744,5 +744,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3302](B3302-advice-that-halts-every-node.md) | A watcher's error advised a step that would halt every node | fixed |
 | [B3350](B3350-two-overruled-headers-stop-a-group.md) | A restored group named two headers in turn, however often they were overruled | fixed |
 | [B3351](B3351-refused-unwinds-in-pieces.md) | Refused unwinds that shared no block still had removed transactions dropped | fixed |
+| [B3560](B3560-useless-parts-put-off-the-salvage.md) | Useless parts kept a damaged node from its salvage, and from the tip | fixed |
 
 <!-- end of generated text -->
