@@ -65,7 +65,6 @@ Those that could have lost data or answered wrongly [have been tried](fates.md#s
 
 - Some alarms of [the last checks of every promise](last-check.md) were put down to load or to the rig only by inference.
 - A restored group once carried on from a block that only one node had. That node was then lost, and the group stopped with nothing to overrule ([the trial](trial-of-signers.md#what-remains)). It has no test, and the manual's cure, to restore again, was not run.
-- By reading, an `overrule` of a block that the genesis disowns still ends a restored group's checks for lost blocks, as [B3201](bugs/B3201-overrule-ends-the-doubt.md) did for any. One of an invalid block was refused until those checks had passed (simulated, two cases).
 - By reading, `Requeue.Save` leaves out the pool if finality removes only blocks that refused unwinds had saved. A sender with over 64 waiting transactions could then lose some.
 - With commits of seconds on a running chain, one withheld header kept a node refusing for all of the 30 s that were watched. Its own disk holds the refusal's clock, so that may have no end.
 - At a load of 300 on 32 cores, `p2p.TestFloodingPeersShareOneRateOfControlMessages` failed once under the race detector, and the jobs `tip` and `stale-tail` once each. All three were starved: the flood never reached the rate, a call met its limit of time, and a replay of 3 CPU seconds took 16 s. None allows for that.

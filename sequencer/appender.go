@@ -86,6 +86,17 @@ func (s *Sequencer) record(e journal.Entry) error {
 	return s.next.locked(func() error { return s.append(e)() })
 }
 
+// proposeDecisions is append for a caller that need not wait.
+func (s *Sequencer) proposeDecisions(decisions journal.Decisions) <-chan error {
+	wait, outcome, done := s.append(journal.Entry{Decisions: &decisions}), make(chan error, 1), make(chan struct{})
+	go func() {
+		defer close(done)
+		outcome <- wait()
+	}()
+	s.next.deciding = done
+	return outcome
+}
+
 // append proposes an entry after the last one. The caller holds the appender's lock,
 // and must call the result, which waits for the outcome.
 func (s *Sequencer) append(e journal.Entry) (outcome func() error) {
@@ -98,7 +109,7 @@ func (s *Sequencer) append(e journal.Entry) (outcome func() error) {
 	case e.MoveTo != nil:
 		err = a.moveTo(e.MoveTo)
 	case e.Decisions != nil && s.member != nil:
-		if err := s.member.log.CheckFormat(journal.DecisionsFormat); err != nil {
+		if err := s.member.log.CheckFormat(e.Decisions.Format()); err != nil {
 			return func() error { return err }
 		}
 	case e.Decisions == nil && (a.tip == nil || e.Blocks[0].Header.Parent != a.tip.Hash()):

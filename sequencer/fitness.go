@@ -144,8 +144,7 @@ func (m *member) passUnusedLead() {
 		case <-time.After(takeOverTime):
 			r := m.reign.Load()
 			unused := (r == nil && wasStandby && m.reigns.Load() == reigns) || (r != nil && r.term != lead.Term)
-			contested := errors.Is(m.lastTry.Load().err, errContested)
-			if lead.Mine && !contested && (unused || m.checkStep() != nil || (m.lease.check() != nil && m.hasHeir())) {
+			if lead.Mine && (unused || m.checkStep() != nil || (m.lease.check() != nil && m.hasHeir())) {
 				_ = m.log.PassLead(m.ctx) // it is tried again
 			}
 		}

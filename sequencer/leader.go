@@ -63,6 +63,7 @@ func (m *member) goOn(ctx context.Context) bool {
 	if !m.leads() || committed == nil || m.fence.Met() != nil || m.checkAncestor(committed.Ref()) != nil {
 		return false
 	}
+	m.recordKeys()
 	if err := m.settle(ctx, committed); err != nil {
 		m.blame(ctx, err)
 		return false
@@ -237,7 +238,7 @@ func (m *member) send(blocks []*seal.Sealed, streamed *stream) *Proposal {
 	p := newProposal(blocks, streamed)
 	withdraw := m.publisher.expect(p)
 	m.next.lock()
-	outcome := m.append(journal.Entry{Blocks: blocksOf(blocks), Files: m.files})
+	outcome := m.append(journal.Entry{Blocks: blocksOf(blocks)})
 	end := m.next.end
 	m.next.unlock()
 	m.pending = append(m.pending, p)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 // restartAndSilence restarts a group, and stops one of its nodes a little later. No block may be confirmed.
@@ -199,5 +200,26 @@ func TestARestoredGroupGoesOnOnceEveryHeaderThatItNamesIsOverruled(t *testing.T)
 		} else if !a.Head().Beats(lost[1].Header) {
 			g.Error("its head has weight", a.Head().Weight)
 		}
+	})
+}
+
+func TestARestoredGroupThatOverrulesADisownedBlockStillLooksForLostOnes(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		fork := a.seal(2)
+		g.wantNodesAt(fork)
+		wrong, lost := g.childOf(fork, nextKey), g.lostBranch(fork, fork)
+		g.spoil(journal.Entry{Blocks: []*chain.Block{wrong}})
+		b.hear(lost)
+		g.restart()
+		b.leads()
+		a.leads()
+		g.overrule(a, wrong.Header)
+		if a.leads() {
+			g.Fatal("it would sign a rival on block", a.Head().Ref())
+		}
+		for _, m := range g.members {
+			m.hear(lost)
+		}
+		g.wantToCarryOn(lost, nil)
 	})
 }

@@ -71,17 +71,11 @@ func (c commands) committedTip() *chain.Header {
 
 // decide commits new decisions. The caller holds the appender's lock, which is let go during the wait.
 func (c commands) decide(ctx context.Context, decisions journal.Decisions) error {
-	outcome, done := c.append(journal.Entry{Decisions: &decisions}), make(chan struct{})
-	var err error
-	go func() {
-		defer close(done)
-		err = outcome()
-	}()
-	c.next.deciding = done
+	outcome := c.proposeDecisions(decisions)
 	c.next.unlock()
 	defer c.next.lock()
 	select {
-	case <-done:
+	case err := <-outcome:
 		return err
 	case <-ctx.Done():
 		return fmt.Errorf("%w: %w", ErrUndecided, ctx.Err())

@@ -14,6 +14,8 @@ A member's word also stood until it was next asked, though it might have restart
 
 ## Fix
 
+The pings below have since been [replaced](../recorded-keys.md), and so has their test, by `TestALeaderKnowsARestartedMembersFileBeforeThatSavesAnEntry`.
+
 Agreement takes evidence. A leader signs only if it has heard, in its own term, a majority whose files take the block.
 The entry then names those files. Before Raft is given it, the leader pings the members, and a majority must answer with the digest of one of them. Otherwise the entry is rejected, and enters no log.
 

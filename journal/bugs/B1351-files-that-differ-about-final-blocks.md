@@ -16,6 +16,8 @@ Any difference between two files counted as a threat to confirmed blocks, althou
 
 ## Fix
 
+The standing in below has since been [replaced](../recorded-keys.md). The tests stay.
+
 Files are compared only above the height that either member's node has finalized.
 A member whose file disowns the finalized block can never build by that file, so it may stand in for one that is absent. That takes three things:
 

@@ -131,7 +131,7 @@ func (s *signers) sign(i int) {
 		}
 		for lead.Mine {
 			sealed, _ := seal.Sequencer{Key: s.network.SequencerKey}.Seal(seal.Draft{Parent: at.Tip, Body: body, Diff: diff, Uncoded: true})
-			e := journal.Entry{After: at.End, Blocks: []*chain.Block{sealed.Block}, Files: [][]chain.Sequencer{s.network.Genesis.Sequencers}}
+			e := journal.Entry{After: at.End, Blocks: []*chain.Block{sealed.Block}}
 			outcome, ended := g.Append(e), make(chan struct{})
 			go func() {
 				if <-outcome == nil {

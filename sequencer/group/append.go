@@ -8,7 +8,6 @@ import (
 
 	"github.com/hashicorp/raft"
 
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -22,20 +21,13 @@ const (
 
 // proposal is an entry on its way to Raft.
 type proposal struct {
-	data     []byte
-	files    [][]chain.Sequencer // see journal.Entry
-	future   chan raft.ApplyFuture
-	withheld chan error // why Raft is not given it
+	data   []byte
+	future chan raft.ApplyFuture
 }
 
 // Error implements raft.Future.
 func (p proposal) Error() error {
-	var future raft.ApplyFuture
-	select {
-	case future = <-p.future:
-	case err := <-p.withheld:
-		return fmt.Errorf("%w: %w", journal.ErrRejected, err)
-	}
+	future := <-p.future
 	switch err := future.Error(); err {
 	case nil:
 		err, _ = future.Response().(error)
@@ -57,7 +49,7 @@ func (g *Group) Append(e journal.Entry) <-chan error {
 		g.metrics.appended(err, time.Since(began))
 		outcome <- err
 	}
-	p := proposal{e.Encode(), e.Files, make(chan raft.ApplyFuture, 1), make(chan error, 1)}
+	p := proposal{e.Encode(), make(chan raft.ApplyFuture, 1)}
 	if err := g.enqueue(p); err != nil {
 		finish(fmt.Errorf("%w: %w", journal.ErrRejected, err))
 		return outcome
@@ -87,15 +79,10 @@ func (g *Group) enqueue(p proposal) error {
 	previous := g.lastGiven.Swap(&given)
 	g.queued.Add(1)
 	go func() {
-		err := g.callRoll(members, p.files)
 		if previous != nil {
 			<-*previous
 		}
-		if err != nil {
-			p.withheld <- err
-		} else {
-			p.future <- g.raft.Apply(p.data, commitTimeout)
-		}
+		p.future <- g.raft.Apply(p.data, commitTimeout)
 		g.queued.Add(-1)
 		close(given)
 	}()

@@ -46,13 +46,14 @@ const (
 type request struct {
 	Op        string
 	Member    string
-	Parcel    parcelID         `json:",omitzero"`
-	Forwarded bool             // to the leader, by another member
-	From      *Member          `json:",omitzero"` // the caller, by its own settings
-	Decree    decree           `json:",omitzero"`
-	End       journal.Position `json:",omitzero"`
-	Block     chain.Ref        `json:",omitzero"`
-	Format    int              `json:",omitzero"` // the caller's, which the member takes first
+	Parcel    parcelID          `json:",omitzero"`
+	Forwarded bool              // to the leader, by another member
+	From      *Member           `json:",omitzero"` // the caller, by its own settings
+	Keys      []chain.Sequencer `json:",omitzero"` // the caller's
+	Decree    decree            `json:",omitzero"`
+	End       journal.Position  `json:",omitzero"`
+	Block     chain.Ref         `json:",omitzero"`
+	Format    int               `json:",omitzero"` // the caller's, which the member takes first
 }
 
 type response struct {
@@ -90,7 +91,7 @@ func (g *Group) call(ctx context.Context, to Member, r request) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	r.From, r.Format = &g.self, int(g.links.format.Load())
+	r.From, r.Keys, r.Format = &g.self, lastKeys(g.cfg.Genesis.Sequencers), int(g.links.format.Load())
 	got, err := exchange(ctx, conn, r)
 	if err == nil && (r.Op == opReport || r.Op == opConfirm) && len(got.Report.Standing.Sequencers) == 0 {
 		return response{}, errTooOld
@@ -142,6 +143,9 @@ func answerer(ctx context.Context, handle func(context.Context, request) (respon
 func (g *Group) handle(ctx context.Context, r request) (reply response, err error) {
 	if err := cmp.Or(g.Err(), g.raiseFormat(r.Format)); err != nil {
 		return reply, err
+	}
+	if r.From != nil {
+		g.fitness.learnKeys(*r.From, r.Keys)
 	}
 	switch r.Op {
 	case opConfirm:

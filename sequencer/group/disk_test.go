@@ -248,8 +248,8 @@ func TestARefusedDirectoryIsNotWrittenTo(t *testing.T) {
 	c.kill(m)
 	for words, edit := range map[string]func(*Config){
 		"belongs to member": func(cfg *Config) { cfg.Key = c.machines[1].cfg.Key },
-		"has format 3": func(cfg *Config) {
-			_ = (&store{fs: cfg.FS, dir: "member/log"}).saveState(func(s *savedState) { s.Format = 3 })
+		"has format 4": func(cfg *Config) {
+			_ = (&store{fs: cfg.FS, dir: "member/log"}).saveState(func(s *savedState) { s.Format = 4 })
 		},
 		"member/journal": func(cfg *Config) {
 			cfg.Genesis = refchain.NewNetwork(2).Genesis

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -130,21 +131,31 @@ func (g *Group) standing() (own journal.Standing, unfit string) {
 	return own, unfit
 }
 
+// lastKeys are those of a genesis file that members show each other.
+func lastKeys(keys []chain.Sequencer) []chain.Sequencer { return keys[max(0, len(keys)-shownKeys):] }
+
 // learn takes another member's answer.
 func (f *fitness) learn(m Member, got answer, askedAt time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if got.err != nil {
-		if last, answered := f.others[m.String()]; answered {
-			f.others[m.String()] = heardStanding{Standing: last.Standing}
-		}
-		return
+	last, known := f.others[m.String()]
+	switch got.Standing.Fit = got.Unfit == ""; {
+	case askedAt.Before(last.askedAt), got.err != nil && !known:
+	case got.err != nil:
+		f.others[m.String()] = heardStanding{Standing: last.Standing}
+	default:
+		f.others[m.String()] = heardStanding{got.Standing, got.Bound, askedAt}
 	}
-	if f.others == nil {
-		f.others = map[string]heardStanding{}
+}
+
+// learnKeys takes those that a member names when it calls. One that has restarted calls before it takes part
+// in Raft, so no leader is left to count its votes without knowing of its new genesis file.
+func (f *fitness) learnKeys(m Member, keys []chain.Sequencer) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if last := f.others[m.String()]; len(keys) > 0 && digestOf(keys) != digestOf(last.Sequencers) {
+		f.others[m.String()] = heardStanding{Standing: journal.Standing{Sequencers: keys, Listening: true}, askedAt: time.Now()}
 	}
-	got.Standing.Fit = got.Unfit == ""
-	f.others[m.String()] = heardStanding{got.Standing, got.Bound, askedAt}
 }
 
 func (f *fitness) of(m Member) (_ heardStanding, heard bool) {

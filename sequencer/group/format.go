@@ -2,12 +2,14 @@ package group
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
 	"strings"
 	"sync"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -39,6 +41,12 @@ func (g *Group) isTooOld(id string) bool {
 	members := g.roster()
 	i := members.index(id)
 	return i >= 0 && (*g.heard.Load())[members[i].Member.String()].err == errTooOld
+}
+
+// digestOf stands for a member's keys in its answer to a ping. A leader of oldestRelease asks for it before each commit.
+func digestOf(keys []chain.Sequencer) uint64 {
+	sum := (&chain.Genesis{Sequencers: lastKeys(keys)}).KeysHash()
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 func errOutdated(format int) error {

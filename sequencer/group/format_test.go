@@ -85,7 +85,7 @@ func TestANewKindOfEntryWaitsForEveryMemberAndThenAnOlderOneIsRefused(t *testing
 	c.upgrade(last)
 	c.wantSettled(c.settleBlock(first), c.machines...)
 	for _, m := range c.machines {
-		if s, err := readStore(m.backup(), "member/log", m.group().store.state.Owner); err != nil || s.state.Format != 2 {
+		if s, err := readStore(m.backup(), "member/log", m.group().store.state.Owner); err != nil || s.state.Format < 2 {
 			t.Fatal("release 28fb20fa, which reads only format 1, would open the directory of", m.Address, err)
 		}
 	}
@@ -125,7 +125,7 @@ func TestAnOpenConnectionToAnOlderMemberEndsWhenTheFormatRises(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, err = exchange(t.Context(), conn, request{Op: opReport, From: &m.Member})
-	c.refused(err, "does not know format 2")
+	c.refused(err, "does not know format 3")
 }
 
 func TestASettledBlockOutlastsSnapshotsForgettingPowerCutsAndEveryDisk(t *testing.T) {

@@ -103,7 +103,6 @@ type Group struct {
 	succession succession
 	callers    callers
 	issued     sync.Map // by ID
-	rollCalls  sync.Map // from a member, as text, to its *rollCall
 	lag        lag
 	fitness    fitness
 	heard      atomic.Pointer[answers]          // in the last survey
@@ -132,6 +131,7 @@ func Open(cfg Config) (*Group, error) {
 	g.Control, g.metrics = Control{g.handle}, newMetrics(g)
 	g.recovery.obstacle = "it is asking the other members how far they are"
 	g.leadership.changed, g.leadership.failedAt = make(chan struct{}), map[string]logPosition{}
+	g.fitness.others = map[string]heardStanding{}
 	g.heard.Store(&answers{})
 	if err = g.openDir(); err == nil {
 		err = g.start()

@@ -23,7 +23,7 @@ type replica struct {
 	stop    func(error)
 	timer   writeTimer
 	applied atomic.Uint64 // the index in the log of the last entry that Apply has judged
-	// moved is that of the last which is not of Decisions. A leader may commit those before it has checked its journal against the network.
+	// moved is that of the last which a leader can have proposed only once it had checked its journal against the network.
 	moved atomic.Uint64
 
 	mu     sync.Mutex
@@ -39,7 +39,7 @@ func (r *replica) Apply(log *raft.Log) any {
 	defer r.mu.Unlock()
 	defer r.applied.Store(log.Index)
 	e, err := journal.DecodeEntry(log.Data)
-	if e.Decisions == nil {
+	if e.Vouches() {
 		defer r.moved.Store(log.Index)
 	}
 	switch {

@@ -40,7 +40,6 @@ type transport struct {
 	*raft.NetworkTransport                        // for blocks
 	urgent                 *raft.NetworkTransport // for heartbeats, which must soon give up a dead connection
 	votes                  *raft.NetworkTransport // which wait for the voter's disk
-	roll                   *raft.NetworkTransport // for callRoll, which must not wait behind blocks
 	group                  *Group
 	admitted               chan raft.RPC
 	importing              sync.Mutex // is held by a transfer of the journal, except while it reads
@@ -53,20 +52,20 @@ func newTransport(g *Group, log hclog.Logger) *transport {
 		})
 	}
 	prompt := voteTimeouts * g.cfg.Timeout
-	return &transport{NetworkTransport: with(bulkTimeout), urgent: with(prompt), votes: with(max(prompt, voteTimeout)), roll: with(bulkTimeout),
+	return &transport{NetworkTransport: with(bulkTimeout), urgent: with(prompt), votes: with(max(prompt, voteTimeout)),
 		group: g, admitted: make(chan raft.RPC, 1)}
 }
 
 func (t *transport) Consumer() <-chan raft.RPC     { return t.admitted }
 func (t *transport) LocalAddr() raft.ServerAddress { return raft.ServerAddress(t.group.self.String()) }
 func (t *transport) Close() error {
-	return errors.Join(t.NetworkTransport.Close(), t.urgent.Close(), t.votes.Close(), t.roll.Close())
+	return errors.Join(t.NetworkTransport.Close(), t.urgent.Close(), t.votes.Close())
 }
 
 // SetHeartbeatHandler declines Raft's handler, which changes the term in a race with its main loop.
 func (t *transport) SetHeartbeatHandler(func(raft.RPC)) {}
 
-// receive returns once the member stops. Any of the four may have accepted a connection, and
+// receive returns once the member stops. Any of the three may have accepted a connection, and
 // each connection has one message under way, so its order is kept.
 func (t *transport) receive() {
 	for g := t.group; ; {
@@ -75,7 +74,6 @@ func (t *transport) receive() {
 		case rpc = <-t.NetworkTransport.Consumer():
 		case rpc = <-t.urgent.Consumer():
 		case rpc = <-t.votes.Consumer():
-		case rpc = <-t.roll.Consumer():
 		case <-g.ctx.Done():
 			return
 		}
@@ -420,9 +418,7 @@ func (t *transport) newPing() *raft.AppendEntriesRequest {
 // first block after it need no handshake.
 func (t *transport) ping(to Member, padding int) error {
 	id, address := to.server()
-	for _, idle := range []*raft.NetworkTransport{t.votes, t.roll} {
-		t.group.running.Go(func() { _ = idle.AppendEntries(id, address, t.newPing(), new(raft.AppendEntriesResponse)) })
-	}
+	t.group.running.Go(func() { _ = t.votes.AppendEntries(id, address, t.newPing(), new(raft.AppendEntriesResponse)) })
 	m := t.newPing()
 	if err := t.urgent.AppendEntries(id, address, m, new(raft.AppendEntriesResponse)); err != nil {
 		return err

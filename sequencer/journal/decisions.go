@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +25,53 @@ type Decisions struct {
 	// Overruled is the last header of another signer that later blocks must outweigh. OverruledWeight is the greatest of all such.
 	Overruled       chain.Ref
 	OverruledWeight uint64
+	// Rules are nil until the keys first change.
+	Rules *Rules
+}
+
+// Rules are the keys by which the signers go. They never change once they are in an entry.
+type Rules struct {
+	Sequencers []chain.Sequencer `json:"sequencers"` // may lack the earliest
+}
+
+// Format is the first in which an entry can have these decisions.
+func (d *Decisions) Format() int {
+	if d.Rules != nil {
+		return RulesFormat
+	}
+	return DecisionsFormat
+}
+
+// fixedDecisions are the first bytes of encoded Decisions. Any Rules follow, in JSON.
+type fixedDecisions struct {
+	Settled, Overruled chain.Ref
+	OverruledWeight    uint64
+}
+
+// appendTo completes an encoded entry, and sets its kind.
+func (d *Decisions) appendTo(data []byte) []byte {
+	data[0] = kindDecisions
+	data, _ = binary.Append(data, binary.BigEndian, fixedDecisions{d.Settled, d.Overruled, d.OverruledWeight}) // they have a fixed size
+	if d.Rules != nil {
+		rules, _ := json.Marshal(d.Rules) // no field can fail
+		data[0] = kindRules
+		data = append(data, rules...)
+	}
+	return data
+}
+
+func decodeDecisions(kind byte, data []byte) (*Decisions, error) {
+	var fixed fixedDecisions
+	n, err := binary.Decode(data, binary.BigEndian, &fixed)
+	d := &Decisions{Settled: fixed.Settled, Overruled: fixed.Overruled, OverruledWeight: fixed.OverruledWeight}
+	switch {
+	case err != nil:
+	case kind == kindDecisions && n == len(data):
+		return d, nil
+	case kind == kindRules && json.Unmarshal(data[n:], &d.Rules) == nil && d.Rules != nil && len(d.Rules.Sequencers) > 0:
+		return d, nil
+	}
+	return nil, errMalformed
 }
 
 // decisionsNames are two copies of the latest Decisions, since nothing else would show that one is lost or old. Release 28fb20fa skips

@@ -43,10 +43,15 @@ func VerifyHeader(genesis *chain.Genesis, h *chain.Header) error {
 
 // Unsigned reports whether no key in the genesis has signed a header of its chain. That key may be in a later genesis file.
 func Unsigned(genesis *chain.Genesis, h *chain.Header) bool {
-	hash := h.Hash()
 	return h.Network == genesis.Network() && genesis.VerifyHeader(h) != nil && !slices.ContainsFunc(genesis.Sequencers, func(s chain.Sequencer) bool {
-		return ed25519.Verify(ed25519.PublicKey(s.PublicKey), hash[:], h.Signature())
+		return SignedBy(ed25519.PublicKey(s.PublicKey), h)
 	})
+}
+
+// SignedBy reports whether a header has a key's signature.
+func SignedBy(key ed25519.PublicKey, h *chain.Header) bool {
+	hash := h.Hash()
+	return ed25519.Verify(key, hash[:], h.Signature())
 }
 
 // TakenBack reports whether the genesis lists again, from a height, the key that it has just below. That withdraws a rotation there.

@@ -28,11 +28,8 @@ type Entry struct {
 	// Invalid, which may go with MoveTo, gives up a block that no node can take, and its
 	// descendants. They no longer count for the high-water mark.
 	Invalid *chain.Header
-	// Decisions need DecisionsFormat.
+	// Decisions need a later format than 1.
 	Decisions *Decisions
-	// Files, if there are any, are the keys of the genesis files that take the entry, as in Standing.Sequencers.
-	// A Log rejects it unless a majority, asked after Append is called, runs with one of those. They are not saved.
-	Files [][]chain.Sequencer
 }
 
 // Tip is the block to build on after the entry, or nil if that stays as it was.
@@ -42,6 +39,10 @@ func (e Entry) Tip() *chain.Header {
 	}
 	return e.Blocks[len(e.Blocks)-1].Header
 }
+
+// Vouches reports whether a leader proposes such an entry only once it has checked its journal against the network.
+// An operator can have it commit the others before that.
+func (e Entry) Vouches() bool { return e.Decisions == nil && e.Invalid == nil }
 
 // End is the journal's position after the entry.
 func (e Entry) End() Position {
@@ -82,13 +83,15 @@ const (
 	kindBlocks    = 1
 	kindMove      = 2
 	kindDecisions = 3
+	kindRules     = 4 // Decisions with Rules
 	prefixBytes   = 1 + 8 + len(chain.Hash{})
 )
 
 // Each new kind of entry needs a new format.
 const (
-	DecisionsFormat = 2               // is the first that has Decisions
-	Format          = DecisionsFormat // is the latest that this version knows
+	DecisionsFormat = 2           // is the first that has Decisions
+	RulesFormat     = 3           // is the first in which those have Rules
+	Format          = RulesFormat // is the latest that this version knows
 )
 
 // FormatOf is the first format that has an encoded entry's kind. It exceeds Format for an unknown kind.
@@ -98,6 +101,8 @@ func FormatOf(data []byte) int {
 		return 1
 	case data[0] == kindDecisions:
 		return DecisionsFormat
+	case data[0] == kindRules:
+		return RulesFormat
 	}
 	return Format + 1
 }
@@ -123,8 +128,7 @@ func (e Entry) Encode() []byte {
 	}
 	data = append(binary.BigEndian.AppendUint64(data, e.After.Count), e.After.Tip[:]...)
 	if e.Decisions != nil {
-		data[0] = kindDecisions
-		data, _ = binary.Append(data, binary.BigEndian, e.Decisions) // they have a fixed size
+		return e.Decisions.appendTo(data)
 	}
 	return slices.Concat(append([][]byte{data}, e.contents()...)...)
 }
@@ -135,12 +139,10 @@ func DecodeEntry(data []byte) (Entry, error) {
 		return Entry{}, errMalformed
 	}
 	e := Entry{After: Position{binary.BigEndian.Uint64(data[1:]), chain.Hash(data[9:prefixBytes])}}
-	if data[0] == kindDecisions {
-		e.Decisions = new(Decisions)
-		if n, err := binary.Decode(data[prefixBytes:], binary.BigEndian, e.Decisions); err != nil || prefixBytes+n != len(data) {
-			return Entry{}, errMalformed
-		}
-		return e, nil
+	if data[0] >= kindDecisions {
+		var err error
+		e.Decisions, err = decodeDecisions(data[0], data[prefixBytes:])
+		return e, err
 	}
 	for rest := data[prefixBytes:]; len(rest) > 0; {
 		h, err := chain.DecodeHeader(rest[:min(len(rest), chain.HeaderBytes)])

@@ -150,3 +150,24 @@ func TestAnExportThatHasBeenReadHoldsUpNoForgetting(t *testing.T) {
 		t.Error("it keeps block", first.Ref())
 	}
 }
+
+func TestExclusionIsFoundAtEveryDistanceAlsoAfterForgetting(t *testing.T) {
+	r := newRig(t)
+	trunk := []*chain.Header{block0}
+	for range 70 {
+		trunk = append(trunk, r.commit(r.next(trunk[len(trunk)-1], 1)))
+	}
+	const fork = 37
+	branch := trunk[fork]
+	for range 40 {
+		branch = r.commit(r.next(branch, 2))
+	}
+	for _, forgotten := range []uint64{0, 21} {
+		r.Forget(forgotten)
+		for _, final := range trunk[forgotten:] {
+			if r.Excludes(trunk[70].Ref(), final.Ref()) || r.Excludes(branch.Ref(), final.Ref()) != (final.Height > fork) {
+				t.Errorf("with %d forgotten, it is wrong about final block %d", forgotten, final.Height)
+			}
+		}
+	}
+}

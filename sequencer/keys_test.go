@@ -248,3 +248,36 @@ func TestAStandbyThatMissedAFinalRotationStillMakesAMajority(t *testing.T) {
 		})
 	}
 }
+
+func TestConfirmedBlocksAreNotGivenUpWhileAMemberWithPeersStandsByThem(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
+		valid, tip := a.seal(2), a.seal(1)
+		g.wantNodesAt(tip)
+		b.node.dropAbove(valid)
+		c.node.dropAbove(valid)
+		g.giveFiles(0b110)
+		g.elect(b)
+		if made := confirms(20*time.Second, g.members...); made > 0 {
+			g.Fatalf("%d blocks were confirmed in place of block %s", made, tip.Ref())
+		}
+		g.wantError(b.obstacle(), "another member's genesis file takes confirmed block")
+		a.node.dropAbove(valid)
+		a.restartWith(rotatedAt(3), nextKey)
+		if confirms(5*time.Second, g.members...) == 0 {
+			g.Error("the chain does not go on:", b.obstacle())
+		}
+	})
+}
+
+func TestALeaderAndAMemberWithAnOldFilePassARotationThatTheJournalHasRecorded(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
+		g.giveFiles(0b011)
+		for !a.leads() { // a new group listens first
+			g.elect(a)
+		}
+		a.seal(1)
+		g.check(b.Close())
+		defer b.open()
+		g.check(rotatedAt(3).VerifyHeader(a.seal(3)))
+	})
+}
