@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tessel-network/tessel/seal"
 )
 
 // submitWindow is how many blocks of a long branch are on their way to the node at once.
@@ -35,4 +37,20 @@ func submitBranch(count int, submit func(i int, whole bool) error) (taken int, _
 		}
 	}
 	return count, nil
+}
+
+// submitSealed hands the node a committed block in segments. If a stream, which may be nil, has sent those ahead, that takes only the header.
+// A node that lacks one, perhaps because it has restarted, gets them all again.
+func (s *Sequencer) submitSealed(ctx context.Context, block seal.Sealed, ahead *stream) error {
+	if err := ahead.wait(ctx); err != nil {
+		return err
+	}
+	if ahead != nil {
+		if ahead.submitted && s.cfg.Node.SubmitHeader(ctx, block.Header) == nil {
+			return nil
+		} else if ahead.segments != nil {
+			block.Segments = ahead.segments
+		}
+	}
+	return block.SubmitTo(ctx, s.cfg.Node)
 }

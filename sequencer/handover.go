@@ -354,7 +354,7 @@ func (s *Sequencer) submitUnconfirmed(ctx context.Context, streamed *stream) err
 		if whole {
 			return s.cfg.Node.SubmitBlock(ctx, s.unconfirmed[i].Block)
 		}
-		return streamed.submit(ctx, s.cfg.Node, *s.unconfirmed[i])
+		return s.submitSealed(ctx, *s.unconfirmed[i], streamed)
 	})
 	if taken > 0 {
 		s.confirmed = api.TipOf(s.unconfirmed[taken-1].Header)

@@ -40,14 +40,6 @@ func (m *member) reigning() bool {
 	return r != nil && lead.Mine && lead.Term == r.term
 }
 
-// lastProposal is the head's, unless that has succeeded. m may be nil.
-func (m *member) lastProposal() *Proposal {
-	if m == nil || len(m.pending) == 0 {
-		return nil
-	}
-	return m.pending[len(m.pending)-1]
-}
-
 // goOn is Lead for a leader with which all is well, and reports whether that is so.
 func (m *member) goOn(ctx context.Context) bool {
 	if m.engine.needsRewind() && m.drain(ctx, 0) != nil { // it is given only committed blocks
@@ -191,6 +183,7 @@ func (m *member) extend(ctx context.Context, b batch) (proposals []*Proposal, _ 
 		return nil, err
 	}
 	status.Challenge = m.chooseChallenge(status)
+	b.ahead = b.stream == nil && len(b.drafts) <= submitWindow // of a longer branch, most blocks go whole
 	sealed, err := m.produce(ctx, status, b)
 	if len(sealed) > 0 {
 		m.lease.noteBlock()
@@ -201,6 +194,9 @@ func (m *member) extend(ctx context.Context, b batch) (proposals []*Proposal, _ 
 	for len(sealed) > 0 {
 		count := entryLength(sealed)
 		_ = m.drain(m.ctx, maxPending-1) // the blocks are the head already, so each must get a proposal
+		if b.ahead {
+			b.stream = m.sendAhead(m.ctx, sealed[:count])
+		}
 		proposals, sealed = append(proposals, m.send(sealed[:count], b.stream)), sealed[count:]
 	}
 	return proposals, err

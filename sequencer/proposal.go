@@ -75,8 +75,7 @@ func (p *Proposal) ended() bool {
 }
 
 func (p *Proposal) end(committed bool, err error) {
-	if p.stream != nil {
-		p.stream.stop()
+	if p.stream.stop(); p.stream != nil && p.stream.segments != nil {
 		p.blocks[0].Segments = p.stream.segments
 	}
 	p.committed, p.err = committed, err

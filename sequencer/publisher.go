@@ -1,10 +1,12 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,8 +16,13 @@ import (
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
-// checkPeriod is how often a member makes sure that its node still has what it was handed.
-const checkPeriod = 500 * time.Millisecond
+const (
+	// checkPeriod is how often a member makes sure that its node still has what it was handed.
+	checkPeriod = 500 * time.Millisecond
+	// A new leader sends the segments of so many blocks again, unless they are older. The last leader's node may have sent only some.
+	resentBlocks = 16
+	resentAge    = 5 * time.Second
+)
 
 // errWithheld is no fault of the member's.
 var errWithheld = errors.New("a majority of the group has restarted or is silent, so the node is handed no block until a leader has checked the journal against the network")
@@ -26,13 +33,16 @@ var errWithheld = errors.New("a majority of the group has restarted or is silent
 // A journal that is in doubt may end with a deposed leader's rivals of confirmed blocks. Only takeOver can tell,
 // so a leader's publisher waits for that, and a standby's until the group is current.
 type publisher struct {
-	s      *Sequencer    // of which it uses only what is safe beside the caller's goroutine
-	handed chain.Ref     // the last block that the node has taken; zero after an error
-	woken  chan struct{} // holds one call to look again
+	s *Sequencer // of which it uses only what is safe beside the caller's goroutine
+
+	turn       chan struct{}    // is a lock for these four, which is held while the node is called
+	handed     chain.Ref        // the last block that the node has taken; zero after an error
+	vouched    journal.Position // an end of the journal that may be published even in doubt
+	resent     *stream          // see resend
+	resentTerm uint64           // exceeds the term for which that was started
 
 	mu      sync.Mutex
 	own     map[chain.Ref]*Proposal // whose blocks have segments, which spread faster
-	vouched journal.Position        // an end of the journal that may be published even in doubt
 	last    delivery
 	changed chan struct{}
 }
@@ -45,33 +55,83 @@ type delivery struct {
 
 func (p *publisher) run(ctx context.Context) {
 	for ticks, check := time.Tick(checkPeriod), false; ; {
-		// The group must be current on both sides of this read. An entry that makes it so may
-		// also leave this tip, and one that commits once it no longer is may be a rival.
-		current := p.s.cfg.Group.Current()
-		now := p.s.journal.State()
-		current = current && p.s.cfg.Group.Current()
-		if current {
-			p.vouch(now.End)
-		}
-		if now.Base != nil {
-			d := p.deliver(ctx, now, current, false)
-			if errors.Is(d.err, chain.ErrInvalid) || (d.err == nil && check) {
-				d = p.deliver(ctx, now, current, true)
-			}
-			d.count = now.End.Count
-			p.report(d)
-		}
+		_, elected := p.s.cfg.Group.Lead()
+		committed := p.s.journal.State().Changed
+		_ = p.publish(ctx, check, journal.Position{}) // see failure
 		select {
 		case <-ctx.Done():
 			return
-		case <-now.Changed:
+		case <-committed:
 			check = false
-		case <-p.woken:
+		case <-elected:
 			check = false
 		case <-ticks:
 			check = true
 		}
 	}
+}
+
+// stop waits for what the publisher has started.
+func (p *publisher) stop() {
+	p.turn <- struct{}{}
+	defer func() { <-p.turn }()
+	p.resent.stop()
+}
+
+// publish hands the node the journal as it is now. Checked, unless it is zero, is an end of that which a leader has checked against the network.
+func (p *publisher) publish(ctx context.Context, check bool, checked journal.Position) error {
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	// The group must be current on both sides of this read. An entry that makes it so may
+	// also leave this tip, and one that commits once it no longer is may be a rival.
+	current := p.s.cfg.Group.Current()
+	now := p.s.journal.State()
+	if current = current && p.s.cfg.Group.Current(); current {
+		checked = now.End
+	}
+	if p.vouched = cmp.Or(checked, p.vouched); now.Base == nil {
+		return nil
+	}
+	p.resend()
+	d := p.deliver(ctx, now, current, false)
+	if errors.Is(d.err, chain.ErrInvalid) || (d.err == nil && check) {
+		d = p.deliver(ctx, now, current, true)
+	}
+	d.count = now.End.Count
+	p.report(d)
+	return d.err
+}
+
+// resend has a member that has just been elected send the segments of the last blocks that its node was handed.
+// Otherwise one that the last leader's node had sent in part would hold up all later ones, until nodes fetched it by hash.
+func (p *publisher) resend() {
+	lead, _ := p.s.cfg.Group.Lead()
+	if !lead.Elected || lead.Term < p.resentTerm || p.handed == (chain.Ref{}) {
+		return
+	}
+	var recent []chain.Ref
+	for e, held := p.s.journal.Find(p.handed); held && len(recent) < resentBlocks; e, held = p.s.journal.Find(e.ParentRef()) {
+		if time.Since(time.UnixMilli(int64(e.TimeMs))) > resentAge {
+			break
+		}
+		recent = append(recent, e.Ref())
+	}
+	p.resent.stop()
+	p.resentTerm = lead.Term + 1
+	ctx, cancel := context.WithTimeout(context.Background(), segmentTimeout) // since later blocks wait for it
+	p.resent = p.s.streams.start(ctx, new(stream), func(ctx context.Context) bool {
+		defer cancel()
+		for _, ref := range slices.Backward(recent) {
+			if block, _ := p.s.journal.Block(ref); block != nil && ctx.Err() == nil {
+				p.s.submitSegments(ctx, p.s.segmentsOf(ctx, block))
+			}
+		}
+		return true
+	})
 }
 
 // deliver hands over the blocks since the last. If there is no such path, or if check is set, it asks the node what it lacks.
@@ -113,32 +173,10 @@ func (p *publisher) deliver(ctx context.Context, now journal.State, current, che
 	return d
 }
 
-func (p *publisher) vouch(end journal.Position) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.vouched = end
-}
-
 func (p *publisher) isVouched(now journal.State) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.vouched == now.End || p.own[now.Base.Ref()] != nil
-}
-
-// release is await, for an end of the journal that a leader has checked.
-func (p *publisher) release(ctx context.Context, end journal.Position) delivery {
-	p.vouch(end)
-	return p.awaitThat(ctx, func(d delivery) bool {
-		if d.count != end.Count || d.err != errWithheld {
-			return d.count >= end.Count
-		}
-		p.vouch(end) // again, in case the publisher has since vouched for an end that it read earlier
-		select {
-		case p.woken <- struct{}{}:
-		default:
-		}
-		return false
-	})
 }
 
 // failure is the error of the latest delivery, unless that was only withheld.
@@ -171,9 +209,10 @@ func (p *publisher) submit(ctx context.Context, ref chain.Ref, whole bool) error
 	}
 	if lead, _ := p.s.cfg.Group.Lead(); own == nil && lead.Elected {
 		// Its signer may have died before it was published. If the key fails, the block still goes whole.
-		sealed.Segments, _ = seal.Sequencer{Key: promptKey{p.s.cfg.keyAt(ref.Height), ctx}}.Segments(sealed.Block)
+		sealed.Segments = p.s.segmentsOf(ctx, sealed.Block)
+		_ = p.resent.wait(ctx) // which only keeps the order
 	}
-	return streamed.submit(ctx, p.s.cfg.Node, sealed)
+	return p.s.submitSealed(ctx, sealed, streamed)
 }
 
 // expect has a proposal's blocks handed over in segments if they are committed, until withdraw is called.
@@ -205,13 +244,9 @@ func (p *publisher) latest() (delivery, <-chan struct{}) {
 
 // await returns the latest delivery, once that covers a position.
 func (p *publisher) await(ctx context.Context, end journal.Position) delivery {
-	return p.awaitThat(ctx, func(d delivery) bool { return d.count >= end.Count })
-}
-
-func (p *publisher) awaitThat(ctx context.Context, wanted func(delivery) bool) delivery {
 	for {
 		d, changed := p.latest()
-		if wanted(d) {
+		if d.count >= end.Count {
 			return d
 		}
 		select {

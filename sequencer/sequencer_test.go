@@ -69,10 +69,15 @@ func (n *fakeNode) SubmitSegment(ctx context.Context, s *segment.Segment) error 
 	return s.Verify(network.Genesis)
 }
 
+// carry reports whether some segments are all of a block's.
+func carry(segments []*segment.Segment, h *chain.Header) bool {
+	return len(segments) > 0 && slices.Contains([]segment.Run{segment.RunOf(h), segment.EncryptedRun(h)}, segment.Run{Attempt: segments[0].Attempt, Count: len(segments)})
+}
+
 func (n *fakeNode) SubmitHeader(_ context.Context, h *chain.Header) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if len(n.segments) != int(h.Segments) || n.segments[0].Attempt != h.Attempt {
+	if !carry(n.segments, h) {
 		return api.ErrUnknown
 	}
 	b, err := segment.Assemble(h, n.segments)

@@ -2,7 +2,7 @@ package sequencer
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -10,83 +10,96 @@ import (
 	"github.com/tessel-network/tessel/segment"
 )
 
-// stream is the goroutine that signs one attempt's segments and submits them, in
-// order. Its failures cost only time, since the block can be handed over whole.
+// stream is a goroutine that submits segments ahead of their header. Its failures cost only time, since a block can be handed over whole.
+// It is never given a header, nor segments that show more than the caller has chosen to stream.
 type stream struct {
-	cfg      *Config
+	cancel context.CancelFunc
+	done   chan struct{}
+
+	// These are for a block that is streamed while it is built.
 	attempt  uint64
 	contents chan segment.Content // closed once the block is
-	cancel   context.CancelFunc
-	done     chan struct{}
-	// due is closed by release, once the block is to be handed over. The node then has its parent.
-	due     chan struct{}
-	release func()
 
 	// These may be read once done is closed.
-	segments  []*segment.Segment // nil if any could not be signed
+	segments  []*segment.Segment // that it has signed; nil if any could not be
 	submitted bool               // the node has taken them all
 }
 
-// startStream holds the segments back until the parent's proposal, if any, has been handed over.
-// Until then no node knows the parent, and the node could no longer assemble that from its own segments.
-func startStream(ctx context.Context, cfg *Config, parent chain.Ref, attempt uint64, after *Proposal) *stream {
-	s := &stream{cfg: cfg, attempt: attempt, contents: make(chan segment.Content, segment.MaxPerAttempt), done: make(chan struct{})}
-	s.due = make(chan struct{})
-	s.release = sync.OnceFunc(func() { close(s.due) })
+// streams run one after another, so that segments leave in the chain's order.
+type streams struct{ last atomic.Pointer[stream] }
+
+// start runs a stream in its turn. Run reports whether the node has taken all that it had.
+func (q *streams) start(ctx context.Context, s *stream, run func(context.Context) bool) *stream {
+	s.done = make(chan struct{})
 	ctx, s.cancel = context.WithCancel(ctx)
-	go s.run(ctx, parent, after)
+	previous := q.last.Swap(s)
+	go func() {
+		defer close(s.done)
+		defer s.cancel()
+		s.submitted = previous.wait(ctx) == nil && run(ctx)
+	}()
 	return s
 }
 
-func (s *stream) run(ctx context.Context, parent chain.Ref, after *Proposal) {
-	defer close(s.done)
-	if after != nil {
-		select {
-		case <-s.due:
-		case <-after.done:
-			if after.err != nil {
-				return
+// startStream signs and submits the contents of an open block.
+func (s *Sequencer) startStream(ctx context.Context, parent chain.Ref, attempt uint64) *stream {
+	out := &stream{attempt: attempt, contents: make(chan segment.Content, segment.MaxPerAttempt)}
+	return s.streams.start(ctx, out, func(ctx context.Context) bool {
+		fields := segment.Fields{ID: segment.ID{Attempt: attempt}, Parent: parent}
+		var segments []*segment.Segment
+		var refused error // after one gap the node could not use the others
+		for content := range out.contents {
+			fields.TimeMs = uint64(time.Now().UnixMilli())
+			signed, err := segment.Sign(s.cfg.Genesis.Network(), promptKey{s.cfg.keyAt(parent.Height + 1), ctx}, fields, content)
+			if err != nil || ctx.Err() != nil {
+				return false
 			}
-		case <-ctx.Done():
-			return
+			segments = append(segments, signed)
+			fields.Index++
+			if refused == nil {
+				refused = s.cfg.Node.SubmitSegment(ctx, signed)
+			}
 		}
-	}
-	fields := segment.Fields{ID: segment.ID{Attempt: s.attempt}, Parent: parent}
-	var segments []*segment.Segment
-	var refused error // after one gap the node could not use the others
-	for content := range s.contents {
-		fields.TimeMs = uint64(time.Now().UnixMilli())
-		signed, err := segment.Sign(s.cfg.Genesis.Network(), promptKey{s.cfg.keyAt(parent.Height + 1), ctx}, fields, content)
-		if err != nil || ctx.Err() != nil {
-			return
-		}
-		segments = append(segments, signed)
-		fields.Index++
-		if refused == nil {
-			refused = s.cfg.Node.SubmitSegment(ctx, signed)
-		}
-	}
-	s.segments = segments
-	s.submitted = refused == nil
+		out.segments = segments
+		return refused == nil
+	})
 }
 
-// submit hands a block to a node. If it was streamed, that waits for the last segment and submits the header.
-// A node that lacks a segment, perhaps because it has restarted, gets them all again. s may be nil.
-func (s *stream) submit(ctx context.Context, node Node, block seal.Sealed) error {
-	if s == nil {
-		return block.SubmitTo(ctx, node)
+// sendAhead submits the segments of some blocks, which only their headers open.
+func (s *Sequencer) sendAhead(ctx context.Context, blocks []*seal.Sealed) *stream {
+	var segments []*segment.Segment
+	for _, b := range blocks {
+		segments = append(segments, b.Segments...)
 	}
-	s.release()
+	return s.streams.start(ctx, new(stream), func(ctx context.Context) bool { return s.submitSegments(ctx, segments) })
+}
+
+func (s *Sequencer) submitSegments(ctx context.Context, segments []*segment.Segment) bool {
+	for _, part := range segments {
+		if s.cfg.Node.SubmitSegment(ctx, part) != nil {
+			return false
+		}
+	}
+	return len(segments) > 0
+}
+
+// segmentsOf signs a committed block's segments again. They are nil if the key fails.
+func (s *Sequencer) segmentsOf(ctx context.Context, b *chain.Block) []*segment.Segment {
+	segments, _ := seal.Sequencer{Key: promptKey{s.cfg.keyAt(b.Header.Height), ctx}}.Segments(b)
+	return segments
+}
+
+// wait returns once the stream, which may be nil, has ended.
+func (s *stream) wait(ctx context.Context) error {
+	if s == nil {
+		return nil
+	}
 	select {
 	case <-s.done:
+		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	block.Segments = s.segments
-	if s.submitted && node.SubmitHeader(ctx, block.Header) == nil {
-		return nil
-	}
-	return block.SubmitTo(ctx, node)
 }
 
 // stop ends the goroutine of a stream whose contents are closed. s may be nil.
