@@ -296,6 +296,16 @@ func (d *OnDisk) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [
 	return values, proofs, nil
 }
 
+// Overwritten implements State.
+func (d *OnDisk) Overwritten(block chain.Ref, keys [][]byte, maxBytes int) (values [][]byte, fork uint64, _ error) {
+	d.swap.RLock()
+	defer d.swap.RUnlock()
+	if d.closed {
+		return nil, 0, statedb.ErrNotRetained
+	}
+	return d.Store().Overwritten(block, keys, maxBytes)
+}
+
 // Export implements State.
 func (d *OnDisk) Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
 	return d.export(at, prefix, maxBytes, false)

@@ -115,6 +115,8 @@ type State interface {
 	Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error)
 	Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error)
 	ExportInSteps(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error)
+	// Overwritten is statedb's.
+	Overwritten(block chain.Ref, keys [][]byte, maxBytes int) (values [][]byte, fork uint64, _ error)
 	// Ancestor names the block at a height on the chain of another. It fails with
 	// statedb.ErrNotRetained unless the state could be read at both.
 	Ancestor(of chain.Ref, height uint64) (chain.Ref, error)

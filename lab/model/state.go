@@ -84,6 +84,11 @@ func (s *State) Finalize(height uint64) { s.final = max(s.final, height) }
 // Hold fails, since no simulated node is scanned.
 func (s *State) Hold(uint64) (func(), error) { return nil, errors.ErrUnsupported }
 
+// Overwritten fails, since no simulated node has subscribers.
+func (s *State) Overwritten(chain.Ref, [][]byte, int) ([][]byte, uint64, error) {
+	return nil, 0, statedb.ErrNotRetained
+}
+
 // Cramped is false, as there is no disk.
 func (s *State) Cramped() bool { return false }
 

@@ -111,6 +111,19 @@ func (a Applied) Diff(h *chain.Header) (*chain.Diff, error) {
 	return nil, a.unknown(err)
 }
 
+// Overwritten reads what the first of some keys held before a removed block that wrote them, up to about maxBytes. It works
+// for as long as Values does at the fork, unless the state has been repaired since it had that block. It fails with ErrPruned.
+func (a Applied) Overwritten(block chain.Ref, keys [][]byte, maxBytes int) ([][]byte, error) {
+	values, fork, err := a.state.Overwritten(block, keys, maxBytes)
+	if errors.Is(err, statedb.ErrNotRetained) {
+		return nil, ErrPruned
+	}
+	if err == nil {
+		a.holds.valuesRead.Store(fork, nil)
+	}
+	return values, err
+}
+
 // Values reads keys at a block, which works for a short while after finality has passed it, and
 // at the fork of a reorg for longer. It fails with ErrPruned, also if the state has left the block's branch.
 // Idle is as in a Selector.

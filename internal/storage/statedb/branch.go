@@ -94,6 +94,7 @@ func (b *Branch) Commit() error {
 		if oldest := head.oldestGiven(final); b.ancestor < oldest || head.Importing != nil {
 			return nil, fmt.Errorf("%w: the branch forks at %d, below %d", ErrNotRetained, b.ancestor, oldest)
 		}
+		b.writer.keepRemoved(head, b.ancestor)
 		next := *b.last
 		next.isBranch = false
 		return &next, nil

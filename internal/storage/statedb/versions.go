@@ -94,6 +94,8 @@ type versions struct {
 	failed error  // after which nothing changes
 	damage error  // the first that was found
 	losses []loss // that have been met, and have yet to be looked into
+	// removed has the branches that the head has left since it was at final, oldest first.
+	removed []*removed
 	// needsSalvage says that some of the damage has no known place, or that there is too much of it.
 	needsSalvage bool
 }
@@ -133,6 +135,7 @@ func (vs *versions) finalize(height uint64) {
 	defer vs.mu.Unlock()
 	vs.asked = max(vs.asked, height)
 	vs.final = slices.Min(append(vs.holds, vs.asked))
+	vs.forgetRemoved()
 }
 
 func (vs *versions) hold(height uint64) (release func(), err error) {
@@ -227,6 +230,9 @@ func (vs *versions) needed() floors {
 	f := vs.head.floors()
 	for _, v := range vs.recent {
 		f = lower(f, v.floors())
+	}
+	for _, r := range vs.removed {
+		f = lower(f, r.floors)
 	}
 	for pin := range vs.pins {
 		f = lower(f, pin.floors)
