@@ -29,6 +29,8 @@ type Changes struct {
 	// mayBeFinal is the height at which a subscriber resumed without naming its final block, or zero.
 	// Another node may have called any block up to there final, so none of them is undone.
 	mayBeFinal uint64
+	// lowest is nil, or at or an ancestor of it that has been seen off the head's chain. The search for a fork goes on from there.
+	lowest *chain.Header
 	// heavy says that the last block matched many writes, so the next probably will.
 	heavy bool
 }
@@ -113,7 +115,7 @@ func (c *Changes) stepWhole(ctx context.Context) (*Event, error) {
 		err = event.gather(ctx)
 	}
 	if err != nil {
-		c.at, c.final = at, final
+		c.at, c.final, c.lowest = at, final, nil
 	}
 	return event, err
 }
@@ -154,7 +156,10 @@ func (c *Changes) applyOne(ctx context.Context, status stages.Status) (*Event, e
 			return nil, err
 		}
 	}
-	c.at = h
+	if height < status.Head.Height {
+		jsonrpc.AnotherFollows(ctx)
+	}
+	c.at, c.lowest = h, nil
 	return c.event(api.Apply, h, lower(status.Finalized, h)), nil
 }
 
@@ -164,31 +169,26 @@ func (c *Changes) undoOne(ctx context.Context, status stages.Status) (*Event, er
 		return nil, err
 	}
 	block := c.at
-	page, err := c.undoPage(ctx, block, 0) // so that the event pauses or fails before it has begun
+	_, err = c.undoPage(ctx, block, 0) // so that the event pauses or fails before it has begun
 	if err != nil {
 		return nil, err
 	}
-	parent := page.parent
-	// The wait for memory may have been long enough for a second reorg.
+	parent, err := c.feed.parent(block)
+	if err != nil {
+		return nil, whyNoUndo(err, block)
+	}
+	fork, err := c.fork(ctx)
+	if err != nil {
+		return nil, whyNoUndo(err, block)
+	}
+	// The waits may have been long enough for a second reorg.
 	canonical, err := c.feed.isCanonical(block)
-	if canonical || err != nil {
+	if canonical || err != nil || fork.Height < c.final.Height {
 		return nil, cmp.Or(err, errNoEvent)
 	}
-	// The page may be from an earlier reorg, since which a part of its branch has come back.
-	back, err := c.feed.isCanonical(page.lowest)
-	if err != nil {
-		return nil, err
-	}
-	fork := page.fork
-	if back {
-		fork = parent
-	}
-	final, err := c.newestFinal(ctx, status, fork)
-	if err != nil {
-		return nil, err
-	}
+	jsonrpc.AnotherFollows(ctx)
 	c.at = parent
-	return c.event(api.Undo, block, final), nil
+	return c.event(api.Undo, block, lower(status.Finalized, fork)), nil
 }
 
 // checkFinal fails unless the head's chain has the subscriber's final block. A node that
@@ -209,38 +209,24 @@ func (c *Changes) checkFinal() error {
 	return fmt.Errorf("%w: block %s is final for the subscriber, but this node's final block, %s, rules it out", stages.ErrPruned, c.final, finalized.Ref())
 }
 
-// newestFinal is the newest final block at or below an ancestor of the block that is being undone.
-func (c *Changes) newestFinal(ctx context.Context, status stages.Status, fork *chain.Header) (*chain.Header, error) {
-	for {
-		if fork.Height < c.final.Height {
-			return nil, errNoEvent // the head has moved since checkFinal
-		}
-		canonical, err := c.feed.isCanonical(fork)
-		if canonical || err != nil {
-			return lower(status.Finalized, fork), err
-		}
-		fork, err = c.feed.chain.Parent(fork)
-		if err == nil {
-			err = jsonrpc.Yield(ctx)
-		}
-		if err != nil {
-			return nil, err
-		}
+// diff returns a block's diff, which must not be kept during a wait. The head's is for all who keep up, and waits for no other.
+func (f *Feed) diff(ctx context.Context, h *chain.Header, byPath bool) (*indexedDiff, error) {
+	id := diffID{h.Hash(), byPath}
+	diff, found := f.diffs.cache.Get(id)
+	if found {
+		return diff, nil
 	}
-}
-
-func (c *Changes) matches(h *chain.Header) ([]api.Write, error) {
-	diff, err := c.feed.diffs.Load(h.Hash(), func() (*indexedDiff, error) {
-		diff, err := c.feed.chain.Diff(h)
+	read := func() (*indexedDiff, error) {
+		diff, err := f.chain.Diff(h)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("the diff of block %s: %w", h.Ref(), err)
 		}
-		return index(diff), nil
-	})
-	if err != nil {
-		return nil, fmt.Errorf("the diff of block %s: %w", h.Ref(), err)
+		return index(diff, byPath), nil
 	}
-	return c.filter.match(diff), nil
+	if f.chain.Status().Head.Hash() == h.Hash() {
+		return f.diffs.cache.Load(id, read)
+	}
+	return f.diffs.await(ctx, id, read)
 }
 
 func lower(a, b *chain.Header) *chain.Header {

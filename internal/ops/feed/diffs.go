@@ -6,14 +6,14 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"slices"
+	"sync"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/proof"
 )
 
 const (
-	// diffCacheBytes holds some twenty full blocks. Subscribers that keep up are closer together than that.
-	diffCacheBytes = 16 << 20
 	// indexedWriteBytes is what an indexedDiff adds to each write, and cachedDiffBytes
 	// what the cache adds to each diff.
 	indexedWriteBytes = 72
@@ -23,7 +23,8 @@ const (
 // indexedDiff is a diff that many filters can search. It never changes.
 type indexedDiff struct {
 	writes []api.Write
-	byKey  []indexEntry
+	// byKey is made when a filter first needs it.
+	byKey func() []indexEntry
 	// written has the bit of every key in writes. Most keys of most filters are not
 	// among them, and it says so without a look at the key.
 	written keyBits
@@ -56,15 +57,51 @@ func startOf(key []byte) uint64 {
 	return binary.BigEndian.Uint64(padded[:])
 }
 
-func index(diff *chain.Diff) *indexedDiff {
-	d := &indexedDiff{writes: make([]api.Write, 0, diff.Len()), byKey: make([]indexEntry, 0, diff.Len()), diffBytes: len(diff.Bytes())}
+// index keeps the diff's order, or with byPath takes that of the state's history, which is then read from end to end.
+func index(diff *chain.Diff, byPath bool) *indexedDiff {
+	count := 0
+	for range diff.Writes() {
+		count++
+	}
+	d := &indexedDiff{writes: make([]api.Write, 0, count), diffBytes: len(diff.Bytes())}
+	values := make([]chain.Bytes, count)
 	for w := range diff.Writes() {
 		d.written.add(bitOf(w.Key))
-		d.byKey = append(d.byKey, indexEntry{startOf(w.Key), len(d.writes)})
-		d.writes = append(d.writes, api.Write{Key: w.Key, Value: api.OrNull(w.Value)})
+		write := api.Write{Key: w.Key}
+		if i := len(d.writes); w.Value != nil {
+			values[i], write.Value = w.Value, &values[i]
+		}
+		d.writes = append(d.writes, write)
 	}
-	slices.SortFunc(d.byKey, func(a, b indexEntry) int { return d.compare(a, b.start, d.writes[b.place].Key) })
+	if byPath {
+		ordered := make([]api.Write, count)
+		for i, e := range d.sorted(startOfPath) {
+			ordered[i] = d.writes[e.place]
+		}
+		d.writes = ordered
+	}
+	d.byKey = sync.OnceValue(func() []indexEntry { return d.sorted(startOf) })
 	return d
+}
+
+func startOfPath(key []byte) uint64 {
+	path := proof.PathOf(key)
+	return startOf(path[:])
+}
+
+// sorted lists the writes by some start, and then by key.
+func (d *indexedDiff) sorted(start func(key []byte) uint64) []indexEntry {
+	entries := make([]indexEntry, len(d.writes))
+	for i, w := range d.writes {
+		entries[i] = indexEntry{start(w.Key), i}
+	}
+	slices.SortFunc(entries, func(a, b indexEntry) int {
+		if a.start != b.start {
+			return cmp.Compare(a.start, b.start)
+		}
+		return bytes.Compare(d.writes[a.place].Key, d.writes[b.place].Key)
+	})
+	return entries
 }
 
 func (d *indexedDiff) compare(e indexEntry, start uint64, key []byte) int {
@@ -76,9 +113,9 @@ func (d *indexedDiff) compare(e indexEntry, start uint64, key []byte) int {
 
 // from returns the entries whose keys are at least key, and whether the first is that key's.
 func (d *indexedDiff) from(key []byte) ([]indexEntry, bool) {
-	start := startOf(key)
-	i, found := slices.BinarySearchFunc(d.byKey, key, func(e indexEntry, key []byte) int { return d.compare(e, start, key) })
-	return d.byKey[i:], found
+	start, byKey := startOf(key), d.byKey()
+	i, found := slices.BinarySearchFunc(byKey, key, func(e indexEntry, key []byte) int { return d.compare(e, start, key) })
+	return byKey[i:], found
 }
 
 func (d *indexedDiff) bytes() int {

@@ -49,9 +49,13 @@ func (e *Event) From(ctx context.Context, done int) (_ []api.Write, last bool, _
 
 func (e *Event) read(ctx context.Context, done int) (_ []api.Write, last bool, _ error) {
 	if e.Type == api.Apply {
-		writes, err := e.of.matches(e.block)
-		e.of.heavy = len(writes) > heavyWrites
-		return writes[min(done, len(writes)):], true, err
+		diff, err := e.of.feed.diff(ctx, e.block, false)
+		if err != nil {
+			return nil, false, err
+		}
+		writes := e.of.filter.match(diff, done)
+		e.of.heavy = done+len(writes) > heavyWrites
+		return writes, true, nil
 	}
 	for {
 		if done >= e.pageEnd {

@@ -1,7 +1,7 @@
 // Package feed turns the moves of a node's head into events for subscribers.
 //
 // Subscribers pull. Each has a position, and asks for the event after it, so a
-// slow one holds no queue and delays nobody. Events are read from caches that all share.
+// slow one holds no queue and delays nobody. Events are read from caches that all share, and those who lag are served by block.
 // Work for one is charged through
 // package jsonrpc, which charges nothing for an embedder's.
 package feed
@@ -28,14 +28,17 @@ type Chain interface {
 	Search(hashes []chain.Hash, lowest uint64) iter.Seq2[[]chain.Ref, error]
 	Parent(*chain.Header) (*chain.Header, error)
 	Diff(*chain.Header) (*chain.Diff, error)
+	Overwritten(block chain.Ref, keys [][]byte, maxBytes int) ([][]byte, error)
 	Values(at chain.Ref, keys [][]byte, idle func(wait func())) ([][]byte, error)
 }
 
 // Feed is one node's events. Its methods are safe for concurrent use.
 type Feed struct {
 	chain Chain
-	diffs *bytecache.Cache[chain.Hash, *indexedDiff]
+	diffs *loader
 	undos *bytecache.Cache[pageID, *undoPage]
+	// Of removed blocks: each one's parent, and how far down the search for its fork has come.
+	parents, walked *ancestors
 
 	mu      sync.RWMutex
 	heads   [keptHeads]*api.HeadEvent // event i is at i % keptHeads
@@ -51,7 +54,7 @@ type Feed struct {
 func New(from Chain) *Feed {
 	return &Feed{
 		chain: from, changed: make(chan struct{}), finalChanged: make(chan struct{}),
-		diffs: bytecache.New[chain.Hash](diffCacheBytes, (*indexedDiff).bytes),
+		diffs: newLoader(), parents: newAncestors(), walked: newAncestors(),
 		undos: bytecache.New[pageID](UndoCacheBytes, (*undoPage).bytes),
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
@@ -67,33 +69,44 @@ func (f filter) bytes() (total int) {
 	return total
 }
 
-// match returns the writes that the filter selects, in the diff's order.
-func (f filter) match(diff *indexedDiff) []api.Write {
+// match returns the writes that the filter selects after the first so many, in the diff's order.
+func (f filter) match(diff *indexedDiff, skip int) []api.Write {
 	if len(f.keys)+len(f.prefixes) == 0 {
-		return diff.writes
+		return diff.writes[min(skip, len(diff.writes)):]
 	}
-	places := make([]int, 0, 16)
+	var selected []uint64 // a bit for each write
+	count := 0
+	add := func(entries []indexEntry) {
+		if selected == nil && len(entries) > 0 {
+			selected = make([]uint64, (len(diff.writes)+63)/64)
+		}
+		for _, e := range entries {
+			selected[e.place/64] |= 1 << (e.place % 64)
+		}
+		count += len(entries)
+	}
 	for i, bit := range f.keyBits {
 		if !diff.written.has(bit) {
 			continue
 		}
 		if from, found := diff.from(f.keys[i]); found {
-			places = append(places, from[0].place)
+			add(from[:1])
 		}
 	}
 	for _, prefix := range f.prefixes {
 		from, _ := diff.from(prefix)
-		for _, e := range from {
-			if !bytes.HasPrefix(diff.writes[e.place].Key, prefix) {
-				break
-			}
-			places = append(places, e.place)
+		differs := func(i int) bool { return !bytes.HasPrefix(diff.writes[from[i].place].Key, prefix) }
+		if len(from) > 0 && !differs(0) {
+			add(from[:sort.Search(len(from), differs)])
 		}
 	}
-	slices.Sort(places)
-	matches := make([]api.Write, len(places))
-	for i, place := range places {
-		matches[i] = diff.writes[place]
+	matches := make([]api.Write, 0, max(count-skip, 0))
+	for i, word := range selected {
+		for ; word != 0; word &= word - 1 {
+			if skip--; skip < 0 {
+				matches = append(matches, diff.writes[64*i+bits.TrailingZeros64(word)])
+			}
+		}
 	}
 	return matches
 }

@@ -33,8 +33,9 @@ func TestAFilterSelectsWhatAPlainScanWould(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		got := f.match(index(chain.NewDiff(writes)))
-		if !slices.EqualFunc(got, want, func(w api.Write, k chain.Bytes) bool { return bytes.Equal(w.Key, k) }) {
+		skip := rapid.IntRange(0, len(want)).Draw(t, "skip")
+		got := f.match(index(chain.NewDiff(writes), false), skip)
+		if !slices.EqualFunc(got, want[skip:], func(w api.Write, k chain.Bytes) bool { return bytes.Equal(w.Key, k) }) {
 			t.Fatalf("it selected %v, not %v", got, want)
 		}
 	})

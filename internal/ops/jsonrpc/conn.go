@@ -269,31 +269,31 @@ func (c *conn) Write(b []byte) (int, error) {
 		c.deferred = bytes.Clone(b) // only the latest ping needs an answer (RFC 6455, section 5.5.3)
 		return len(b), nil
 	}
-	return c.send(b, len(b), len(b))
+	return c.send(b, len(b), len(b), 0)
 }
 
 // offer writes what the kernel takes of a part, and queues FreeBytes more. It returns how much of the text that was.
 func (c *conn) offer(p part) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	sent, err := c.send(p.bytes, p.start, p.end)
+	sent, err := c.send(p.bytes, p.start, p.end, p.flags)
 	if err != nil {
 		return 0, err
 	}
 	taken := min(sent, p.end) - p.start
 	c.owed, c.lastFrame = p.owed-taken, p.last
 	if c.owed == 0 && c.deferred != nil {
-		_, err = c.send(c.deferred, 0, 0)
+		_, err = c.send(c.deferred, 0, 0, 0)
 		c.deferred = nil
 	}
 	return taken, err
 }
 
 // send may stop only between two offsets, and returns where it has.
-func (c *conn) send(b []byte, from, to int) (stop int, err error) {
+func (c *conn) send(b []byte, from, to, flags int) (stop int, err error) {
 	now, written := time.Now(), 0
 	if c.sent == nil {
-		written, err = c.writeNow(b)
+		written, err = c.writeNow(b, flags)
 		if err != nil {
 			return 0, err
 		}
@@ -341,9 +341,9 @@ func (c *conn) restartDeadline(unhurried bool) {
 }
 
 // writeNow writes what the kernel takes without waiting.
-func (c *conn) writeNow(b []byte) (n int, err error) {
+func (c *conn) writeNow(b []byte, flags int) (n int, err error) {
 	closed := c.raw.Write(func(fd uintptr) bool {
-		n, err = unix.Write(int(fd), b)
+		n, err = unix.SendmsgN(int(fd), b, nil, nil, flags)
 		return true
 	})
 	if closed != nil {

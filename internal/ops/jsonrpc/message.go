@@ -43,6 +43,7 @@ type part struct {
 	start, end int
 	owed       int  // text of the frame that has yet to be sent, with this
 	last       bool // the frame ends its message
+	flags      int  // for the system
 }
 
 // message is a reply or a notification that is being made and sent.
@@ -150,7 +151,7 @@ func (m *message) offer(text []byte, more int, last bool) (taken int) {
 		b = m.to.openFrame(b, m.frameBytes, m.sent == 0, last)
 	}
 	text = text[:min(len(text), m.owed, unsentBytes)]
-	p := part{append(b, text...), len(b), len(b) + len(text), m.owed, m.lastFrame}
+	p := part{append(b, text...), len(b), len(b) + len(text), m.owed, m.lastFrame, m.task.sendFlags}
 	if len(text) == m.owed {
 		p.bytes = m.to.closeFrame(p.bytes, m.frameBytes, m.lastFrame)
 	}

@@ -12,8 +12,8 @@ import (
 // by hierarchical start-time fair queueing, charging the time that each turn really
 // took, so nothing has to predict what a request will cost.
 //
-// Time is shared first between three classes of work, then between callers, and then
-// between a caller's tasks. Heavy work never has the last worker, so that an ordinary
+// Time is shared first between four classes of work, then between callers, and then
+// between a caller's tasks. Heavy and shared work never has the last worker, so that an ordinary
 // query need not wait for a long step or a slow disk. Notifications have one more of
 // their own: they all come due at once, when a block has just left the cores idle.
 //
@@ -29,13 +29,13 @@ type scheduler struct {
 	heavyUsed time.Duration
 	sleeping  map[<-chan struct{}]*sleepers
 
-	root                        account
-	light, heavy, notifications account
+	root                                account
+	light, heavy, notifications, shared account
 }
 
 func newScheduler(workers int) *scheduler {
 	s := &scheduler{workers: workers, sleeping: map[<-chan struct{}]*sleepers{}}
-	s.light.parent, s.heavy.parent, s.notifications.parent = &s.root, &s.root, &s.root
+	s.light.parent, s.heavy.parent, s.notifications.parent, s.shared.parent = &s.root, &s.root, &s.root, &s.root
 	return s
 }
 
@@ -65,7 +65,7 @@ func (a *account) class() *account {
 }
 
 func (s *scheduler) admits(class *account) bool {
-	if class == &s.heavy && !s.admitsHeavy() {
+	if s.isHeavy(class) && !s.admitsHeavy() {
 		return false
 	}
 	workers := s.workers
@@ -74,6 +74,8 @@ func (s *scheduler) admits(class *account) bool {
 	}
 	return s.running < workers
 }
+
+func (s *scheduler) isHeavy(class *account) bool { return class == &s.heavy || class == &s.shared }
 
 func (s *scheduler) admitsHeavy() bool {
 	if s.yielding && s.heavyUsed >= heavyWhileYielding {
@@ -86,7 +88,7 @@ func (s *scheduler) admitsHeavy() bool {
 func (s *scheduler) count(class *account, tasks int) {
 	s.running += tasks
 	switch class {
-	case &s.heavy:
+	case &s.heavy, &s.shared:
 		s.runningHeavy += tasks
 	case &s.notifications:
 		s.runningNotifications += tasks
@@ -217,7 +219,7 @@ func (s *scheduler) release(leaf *account, held time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	class := leaf.class()
-	if class == &s.heavy {
+	if s.isHeavy(class) {
 		s.heavyUsed += held
 	}
 	for a := leaf; a.parent != nil; a = a.parent {

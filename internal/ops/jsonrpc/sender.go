@@ -8,8 +8,13 @@ import (
 	"github.com/tessel-network/tessel/api"
 )
 
-// CallerOf is the address that a Method's caller counts as.
-func CallerOf(ctx context.Context) netip.Prefix { return taskOf(ctx).conn.caller.prefix }
+// CallerOf is the address that a Method's caller counts as. It is zero for a context that is not a server's.
+func CallerOf(ctx context.Context) netip.Prefix {
+	if t := taskOf(ctx); t != nil {
+		return t.reply.address
+	}
+	return netip.Prefix{}
+}
 
 // WasForwarded reports whether a Method's call came with api.ForwardedHeader.
 func WasForwarded(ctx context.Context) bool { return taskOf(ctx).conn.forwarded }

@@ -49,7 +49,8 @@ type task struct {
 	message        []byte // the request's buffer
 	stall          stall
 
-	sending bool // it has claimed its WebSocket
+	sending   bool // it has claimed its WebSocket
+	sendFlags int  // for this message
 
 	readBytes int // since the last message ended
 }
@@ -127,7 +128,7 @@ func (t *task) demote() {
 }
 
 // beginMessage starts the count of what a message costs.
-func (t *task) beginMessage() { t.worked, t.waited, t.slept, t.queued = 0, 0, 0, 0 }
+func (t *task) beginMessage() { t.worked, t.waited, t.slept, t.queued, t.sendFlags = 0, 0, 0, 0, 0 }
 
 // endMessage gives back the message's memory and the worker, and waits until the
 // caller has taken the reply, so that no more is made for one that does not read.
@@ -238,6 +239,42 @@ func Wait(ctx context.Context, done <-chan struct{}) error {
 	t.lap()
 	t.slept += t.since.Sub(began)
 	return err
+}
+
+// Await is Wait for work that is under way. It changes no account, and what has been reserved is not taken to have stalled.
+func Await(ctx context.Context, done <-chan struct{}) error {
+	t := taskOf(ctx)
+	if t == nil {
+		return Wait(ctx, done)
+	}
+	t.leave()
+	defer t.lap()
+	return t.conn.server.scheduler.acquireAfter(ctx, done, t.account)
+}
+
+// Shared returns a way to do work that many callers wait for, on any goroutine. Such work is heavy,
+// and has a share of the workers to itself, so that no caller's debt holds it up.
+func Shared(ctx context.Context) func(work func()) {
+	t := taskOf(ctx)
+	if t == nil {
+		return func(work func()) { work() }
+	}
+	c := t.conn
+	return func(work func()) {
+		shared := task{conn: c, account: c.server.scheduler.shared.newLeaf()}
+		shared.enter()
+		defer shared.leave()
+		defer c.server.survivePanic(c)
+		work()
+	}
+}
+
+// AnotherFollows is for a Source whose next notification is already due. This one may then share a packet with it,
+// which takes a fraction of the time that sending it alone does.
+func AnotherFollows(ctx context.Context) {
+	if t := taskOf(ctx); t != nil {
+		t.sendFlags = sendWithNext
+	}
 }
 
 // Idle returns a way for a Method to give up its worker during a short wait of its own.

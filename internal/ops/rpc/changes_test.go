@@ -225,6 +225,9 @@ func TestASubscriberWhoseForkFinalityHasPassedIsToldSoAndCanResume(t *testing.T)
 	}
 	finalize(r, rival[1])
 	tip := give(r, tr.sign(give(r, tr.sign(rival[1], 1, 1)...), 1, 1)...) // by which the state has forgotten the fork
+	for b := lost; b.Diff.Len() == 0; b = tr.ancestor(b, 1) {             // the undo of an empty block needs nothing that is forgotten
+		tr.mirror(events, api.Filter{}, b).followTo(tr.ancestor(b, 1))
+	}
 	if event, err := events.Next(t.Context()); !errors.Is(err, api.ErrPruned) {
 		t.Fatalf("it got %+v, %v", event, err)
 	}

@@ -24,6 +24,8 @@ import (
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 )
@@ -392,4 +394,61 @@ func TestABlockThatIsUndoneAgainAfterPartOfItsBranchBecameFinalIsExact(t *testin
 	finalize(tr.rig, branch[2])
 	m.followTo(tip)
 	m.followTo(give(tr.rig, tr.sign(branch[2], 1, 1000)...))
+}
+
+// repairedState has lost the history of every removed block, as one does that has been built again.
+type repairedState struct{ storage.State }
+
+func (repairedState) Overwritten(chain.Ref, [][]byte, int) ([][]byte, uint64, error) {
+	return nil, 0, statedb.ErrNotRetained
+}
+
+func TestAnUndoIsExactAlthoughTheStateHasLostTheHistoryOfItsBlock(t *testing.T) {
+	testmark.Slow(t)
+	tr, genesis := newTree(start(t, func(c *node.Config) {
+		seams.Of(c).Policies = func(cfg *core.Config, _ *p2p.Network) { cfg.State = repairedState{cfg.State} }
+	}))
+	trunk, deletions := tr.largeValues(give(tr.rig, tr.sign(genesis, 6, 1)...), 6)
+	again, _ := tr.largeValues(trunk[5], 2)
+	again = append(again, tr.signWrites(again[1], deletions))
+	lost := give(tr.rig, slices.Concat(trunk, again, tr.sign(again[2], 8, 1))...)
+	var mirrors []*mirror
+	for _, filter := range []api.Filter{{}, {Keys: keys("ba", "c"), Prefixes: keys("a", "\x01")}} {
+		mirrors = append(mirrors, tr.mirror(tr.changes(filter), filter, lost))
+	}
+	tr.followTogether(mirrors, tr.finalizeRival(tr.sign(trunk[5], 1, 1)))
+}
+
+// countedReads counts how often diffs are read.
+type countedReads struct {
+	storage.Store
+	diffs atomic.Int64
+}
+
+func (s *countedReads) Diff(block chain.Ref) (*chain.Diff, error) {
+	s.diffs.Add(1)
+	return s.Store.Diff(block)
+}
+
+// Together they are several times as large as all caches.
+func TestTheUndosOfADeepReorgReadEachDiffOnce(t *testing.T) {
+	testmark.Slow(t)
+	const depth = 40
+	counted := new(countedReads)
+	tr, genesis := newTree(start(t, func(c *node.Config) {
+		seams.Of(c).Policies = func(cfg *core.Config, _ *p2p.Network) { counted.Store, cfg.Store = cfg.Store, counted }
+	}))
+	lost := genesis
+	for range depth {
+		again, _ := tr.largeValues(lost, 1)
+		lost = give(tr.rig, again...)
+	}
+	events, err := tr.node.Changes(api.Filter{})
+	tr.check(err)
+	tip := give(tr.rig, tr.sign(genesis, 1, 100)...)
+	counted.diffs.Store(0)
+	tr.mirror(events, api.Filter{}, lost).followTo(tip)
+	if reads := counted.diffs.Load(); reads > depth+5 {
+		t.Errorf("%d undos took %d reads of a diff", depth, reads)
+	}
 }

@@ -18,6 +18,9 @@ import (
 // and their ancestors. It is safe for concurrent use.
 type Applied struct{ *View }
 
+// Status is the View's without what depends on the clock or on damage, which takes most of the time.
+func (a Applied) Status() Status { return a.latest.Load().Status }
+
 // FirstDiff is the height from which the diff of every block on the head's chain is kept.
 func (a Applied) FirstDiff() uint64 {
 	p := a.latest.Load()
