@@ -98,15 +98,18 @@ type reply struct {
 }
 
 // isAnswer tells a node's reply from other JSON, such as a proxy's refusal. Every method
-// has a result, which only one may leave null, and every error has a code.
+// has a result, which only two may leave null, and every error has a code.
 func (r reply) isAnswer(method string) bool {
 	if r.Error != nil {
 		return r.Error.Code != 0
 	}
-	return len(r.Result) > 0 && (r.Result.Kind() != 'n' || method == getCertificate)
+	return len(r.Result) > 0 && (r.Result.Kind() != 'n' || method == getCertificate || method == getRules)
 }
 
-const getCertificate = "tessel_getCertificate"
+const (
+	getCertificate = "tessel_getCertificate"
+	getRules       = "tessel_getRules"
+)
 
 // Call calls any method. Params and result may be nil.
 func (c *Client) Call(ctx context.Context, method string, params, result any) error {

@@ -16,7 +16,7 @@ import (
 // After any other error the block may have been published, and must be submitted again.
 func (n *Node) SubmitBlock(ctx context.Context, b *chain.Block) error {
 	// A block remembers its checks, so they cost nothing again within the turn.
-	if err := n.cfg.Genesis.VerifyHeader(b.Header); err != nil {
+	if err := n.genesis().VerifyHeader(b.Header); err != nil {
 		return err
 	}
 	if err := stages.Check(b, n.cfg.Rule); err != nil {
@@ -73,7 +73,7 @@ func (n *Node) checkFinal(block chain.Ref) error {
 // block has been. An attempt's segments should come in order. Success promises
 // nothing: a segment is never saved, and only its block's header makes it count.
 func (n *Node) SubmitSegment(_ context.Context, s *segment.Segment) error {
-	if err := s.Verify(n.cfg.Genesis); err != nil {
+	if err := s.Verify(n.genesis()); err != nil {
 		return err
 	}
 	n.submitted.add(s)
@@ -83,7 +83,7 @@ func (n *Node) SubmitSegment(_ context.Context, s *segment.Segment) error {
 // SubmitHeader is SubmitBlock for the block whose segments were among the last to be
 // submitted. It fails with api.ErrUnknown if the node does not have them all.
 func (n *Node) SubmitHeader(ctx context.Context, h *chain.Header) error {
-	if err := n.cfg.Genesis.VerifyHeader(h); err != nil {
+	if err := n.genesis().VerifyHeader(h); err != nil {
 		return err
 	}
 	b, err := n.submitted.assemble(h)

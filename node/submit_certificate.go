@@ -33,7 +33,7 @@ func (n *Node) ForceCertificate(ctx context.Context, c *chain.Certificate) error
 
 // submitCertificate leaves it to admit to call take, in a turn of the policies, or else to fail.
 func (n *Node) submitCertificate(ctx context.Context, c *chain.Certificate, admit func(take func()) error) error {
-	if err := n.cfg.Genesis.VerifyCertificate(c); err != nil {
+	if err := n.genesis().VerifyCertificate(c); err != nil {
 		return fmt.Errorf("%w: %w", unpublished(api.ErrRejected), err)
 	}
 	var submitted *stages.Submission

@@ -20,7 +20,7 @@ const (
 	KindUpgrade
 	KindGetIntroduction
 	KindIntroduction
-	// 11 was sent by d759740e, and must not be used again.
+	// 11 was sent by d759740e, and must not be used again. 12 and 13 are in rules.go.
 )
 
 // MaxAddresses is the most that one message may list.
@@ -63,11 +63,13 @@ type Hello struct {
 	Observed   netip.AddrPort // where the sender sees the receiver
 	TimeMs     uint64         // the sender's clock
 	Weight     uint64         // of the sender's head: a hint, never trusted
-	Keys       chain.Hash     // of the sequencer keys in the sender's genesis, or zero
+	Keys       chain.Hash     // the sender's chain.Genesis.KeysHash, or zero
 	// ListenIP goes with ListenPort if the sender's operator has named its public address.
 	ListenIP netip.Addr
 	// Starved says that the dialler lacks suppliers, and asks for a guest's seat if there is no slot.
 	Starved bool
+	// Rules names the sender's rules record, or is zero.
+	Rules chain.RecordID
 }
 
 func (*Hello) Kind() Kind { return KindHello }
@@ -84,6 +86,8 @@ func (m *Hello) Fields(c *Codec) {
 	c.Fixed(10, m.Keys[:])
 	Optional(c, 11, &m.ListenIP, ipFormat)
 	c.Bool(12, &m.Starved)
+	Uint(c, 13, &m.Rules.Number)
+	c.Fixed(14, m.Rules.Hash[:])
 }
 
 // Ping asks for a Pong.

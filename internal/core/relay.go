@@ -11,6 +11,7 @@ func Relay(c *Core) Propagation {
 	r := relay.New(c.Env, c.Peers, relayChain{c.Stages, c}, c.Log, relay.Config{Genesis: c.Genesis, Announced: c.Announced})
 	c.Stages.Listen(stages.Listener{Saved: r.Saved})
 	c.uplink, c.publishing, c.strained, c.siteQueue = r.Uplink, r.Publishing, r.Strained, r.SiteQueue
+	c.rekeyRelay = r.Rekey
 	return r
 }
 

@@ -207,6 +207,12 @@ func (p *Prover) Recheck() {
 	}
 }
 
+// Rekey goes over to the keys of a rules record. If that has cost the node its proof, it draws nonces as at a start.
+func (p *Prover) Rekey(next *chain.Genesis) {
+	p.cfg.Genesis = next
+	p.started, p.drawAt, p.drawnAt = p.env.Now(), p.env.Now(), time.Time{}
+}
+
 // wake has work called soon, unless the Prover is idle.
 func (p *Prover) wake() {
 	if p.changed || len(p.trees) > 0 {

@@ -10,12 +10,15 @@ import (
 )
 
 // Stop interrupts a long replay so that the node can stop. Any goroutine may
-// call it. Once the Env's jobs have ended, call Close, and then close the store and the state.
-func (s *Stages) Stop() { s.loop.Stop() }
+// call it, unless TakeRules is in use. Once the Env's jobs have ended, call Close, and then close the store and the state.
+func (s *Stages) Stop() {
+	s.ended.Store(true)
+	s.loop.Stop()
+}
 
 // Close saves whatever was waiting for a commit when the stages stopped, unless the disk has failed.
 func (s *Stages) Close() error {
-	if s.loop.Err() != nil {
+	if s.loop.Err() != nil || s.keys.drained {
 		return nil
 	}
 	return s.saver.Drain(s.progress())
@@ -98,6 +101,9 @@ func (s *Stages) DamagedState() []Want { return s.patcher.Wants() }
 // MissingOfSeed is MissingState for Config.Seed, whose block has a header. It lists nothing until that block is
 // known to be final. Once it fails with ErrSeedUnwanted, call EndSeed: until then no peer is asked for the state.
 func (s *Stages) MissingOfSeed(h *chain.Header) ([]proof.Prefix, error) {
+	if s.paused() {
+		return nil, nil
+	}
 	if lost := s.finality.Lost(); lost != nil && lost.Tip == h.Ref() {
 		s.OfferHeaders(h)
 	}
@@ -110,18 +116,21 @@ func (s *Stages) AwaitsState() bool { return s.snapshot.AwaitsPeers() || s.recov
 
 // BeginSeed sets Config.Seed while the node runs.
 func (s *Stages) BeginSeed(height uint64) {
+	s.config.Seed, s.seedVouched = height, false
 	s.snapshot.BeginSeed(height)
 	s.loop.React()
 }
 
 // VouchForSeed says that every chunk of the seed has been verified. Until then no state is given up for it.
 func (s *Stages) VouchForSeed() {
+	s.seedVouched = true
 	s.snapshot.VouchForSeed()
 	s.loop.React()
 }
 
 // EndSeed leaves the rest of the state to the peers.
 func (s *Stages) EndSeed() {
+	s.config.Seed, s.seedVouched = 0, false
 	s.snapshot.EndSeed()
 	s.loop.React()
 }
@@ -134,7 +143,7 @@ func (s *Stages) Needs(h *chain.Header) (body, diff bool) { return s.payloads.Ne
 
 // Busy reports that saving has fallen behind, so that no more should be asked
 // for. What is offered is still taken.
-func (s *Stages) Busy() bool { return s.saver.Busy() || s.snapshot.Busy() }
+func (s *Stages) Busy() bool { return s.paused() || s.saver.Busy() || s.snapshot.Busy() }
 
 // Unsaved is the bytes of blocks that a power cut would lose, and how long they wait for the disk.
 func (s *Stages) Unsaved() (bytes int, wait time.Duration) { return s.saver.Unsaved() }
@@ -142,15 +151,22 @@ func (s *Stages) Unsaved() (bytes int, wait time.Duration) { return s.saver.Unsa
 // What it is given. The caller has checked every signature.
 
 // OfferCertificate takes a certificate, and reports whether it is the highest yet.
-func (s *Stages) OfferCertificate(c *chain.Certificate) bool { return s.finality.Offer(c) }
+func (s *Stages) OfferCertificate(c *chain.Certificate) bool {
+	return s.admitsCertificate(c) && s.finality.Offer(c)
+}
 
 // OfferHeaders takes headers in any order, whether or not they attach. It says how
 // many were new and kept.
-func (s *Stages) OfferHeaders(headers ...*chain.Header) int { return s.headers.Offer(headers...) }
+func (s *Stages) OfferHeaders(headers ...*chain.Header) int {
+	return s.headers.Offer(s.admitted(headers)...)
+}
 
 // OfferPayload takes a header's body or diff, or both, and says how many bytes were
 // new and kept. Its only error wraps chain.ErrMismatch, and blames whoever supplied them.
 func (s *Stages) OfferPayload(h *chain.Header, body *chain.Body, diff *chain.Diff) (int, error) {
+	if !s.admits(h) {
+		return 0, nil
+	}
 	kept, ok, err := s.payloads.Offer(h, body, diff)
 	if !ok {
 		return 0, err
@@ -171,11 +187,19 @@ func (s *Stages) OfferBlock(b *chain.Block) (int, error) {
 // OfferChunk checks a chunk of state against a final block and imports it. An error
 // that wraps chain.ErrMismatch blames the supplier; any other blames nobody.
 func (s *Stages) OfferChunk(at chain.Ref, chunk *proof.Chunk, done func(error)) {
-	s.snapshot.Offer(at, chunk, done)
+	if s.paused() {
+		s.env.After(0, func() { done(errRestarted) })
+		return
+	}
+	s.snapshot.Offer(at, chunk, s.untilRestart(done))
 }
 
 // OfferPatch takes what a peer has sent for one of DamagedState. If that is wrong, the part stays listed.
-func (s *Stages) OfferPatch(part Part) { s.patcher.Offer(part) }
+func (s *Stages) OfferPatch(part Part) {
+	if !s.paused() {
+		s.patcher.Offer(part)
+	}
+}
 
 // Speculate takes the writes, encoded as in a diff, of one segment of an attempt to
 // build a child of parent. They must not change afterwards. Segments of an attempt
@@ -184,7 +208,9 @@ func (s *Stages) OfferPatch(part Part) { s.patcher.Offer(part) }
 // It is only a hint: the block must still be offered. Attempts may be abandoned,
 // interleave, or name a parent that is not applied yet, or never will be.
 func (s *Stages) Speculate(parent chain.Ref, attempt uint64, index int, writes []byte) {
-	s.applier.Speculate(parent, attempt, index, writes)
+	if !s.paused() {
+		s.applier.Speculate(parent, attempt, index, writes)
+	}
 }
 
 // RepairFrom turns the repair of old blocks to those at and below a height, for a
@@ -205,7 +231,10 @@ func (s *Stages) Heard() {
 }
 
 // AskPeersWith sets the function that says whether all peers claim to have pruned the block at a height.
-func (s *Stages) AskPeersWith(pruned func(height uint64) bool) { s.recovery.AskPeersWith(pruned) }
+func (s *Stages) AskPeersWith(pruned func(height uint64) bool) {
+	s.allHavePruned = pruned
+	s.recovery.AskPeersWith(pruned)
+}
 
 // Stuck adds to a syncing node's reason why its download stands still, or with
 // an empty string, takes that back.
@@ -216,6 +245,9 @@ func (s *Stages) Stuck(why string) {
 
 // Proved takes a proof of freshness. Its header need not have been offered, nor be valid.
 func (s *Stages) Proved(p Proof) {
+	if !s.admits(p.Header) {
+		return
+	}
 	s.liveness.Proved(p)
 	s.OfferHeaders(p.Header)
 	s.loop.React()

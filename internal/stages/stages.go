@@ -22,6 +22,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -51,6 +52,17 @@ import (
 type Stages struct {
 	*reader.Reader
 
+	// These outlast a restart for a rules record, as do state and view; see rules.go.
+	env           machine.Env
+	log           *slog.Logger
+	disk          *storage.VoidHider
+	config        Config
+	ended         atomic.Bool // by Stop
+	allHavePruned func(height uint64) bool
+	seedVouched   bool
+	chunks        []*func(error) // the callbacks of those that are being checked
+
+	keys     keys
 	pipeline []stage.Stage
 	// newSettings says that the tools and the next start would not find this start's settings in the saved progress.
 	newSettings bool
@@ -77,27 +89,50 @@ type Stages struct {
 // New recovers from the store and the state, blocking while it reads them, and
 // starts work through env, whose Now must be safe for concurrent use.
 func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logger, config Config) (*Stages, error) {
-	plan, err := finality.Inspect(store, st, config.terms(log))
+	s := &Stages{env: env, log: log, disk: &storage.VoidHider{Store: store}, state: st, config: config}
+	plan, err := fit(s.disk, st, config.terms(log))
 	if err == nil {
-		err = plan.Apply()
+		err = s.build(plan)
 	}
 	if err != nil {
 		return nil, err
 	}
-	store = storage.HideVoid(store, plan.Progress)
+	return s, nil
+}
 
-	s := &Stages{state: st, newSettings: !config.Offline && !config.isRecordedIn(plan.Progress)}
-	s.loop = loop.New(env, log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
+// fit changes the disk for the terms of a start.
+func fit(disk *storage.VoidHider, st storage.State, terms finality.Config) (*finality.Plan, error) {
+	plan, err := finality.Inspect(disk.Store, st, terms)
+	if err != nil {
+		return nil, err
+	}
+	disk.Hide(plan.Progress)
+	return plan, plan.Apply()
+}
+
+// build makes the stages from what is on disk, and starts them.
+func (s *Stages) build(plan *finality.Plan) error {
+	s.config.Genesis, s.keys = plan.Genesis, keys{lacking: plan.LacksRules, changed: s.keys.changed}
+	env, config, former := s.env, s.config, s.loop
+	s.newSettings = !config.Offline && !config.isRecordedIn(plan.Progress)
+	s.loop = loop.New(env, s.log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
+	if former != nil {
+		s.loop.Succeed(former)
+		s.view.Thaw()
+	}
 	live := liveness.Config{MaxHeadAge: cmp.Or(config.MaxHeadAge, time.Minute), MaxFinalAge: time.Duration(config.Genesis.MaxFinalAge), AllowStaleStart: config.AllowStaleStart}
-	shared := &stage.Shared{Genesis: config.Genesis, Rule: config.Rule, Store: store, State: st, Loop: s.loop}
+	shared := &stage.Shared{Genesis: config.Genesis, Rule: config.Rule, Store: s.disk, State: s.state, Loop: s.loop, View: s.view}
 	var wake func()
 	if config.ReaderCall != nil {
-		wake = func() { config.ReaderCall(s.loop.React) }
+		wake = func() { config.ReaderCall(func() { s.loop.React() }) }
 	}
 	shared.Open(plan.Progress, cmp.Or(config.MemoryBytes, 64<<20),
 		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, Unfinal: config.UnfinalHeaders, MemoryBytes: config.HeaderBytes},
 		view.Config{Freshness: live, Timeout: config.ReaderTimeout, Wake: wake, StateHistory: config.StateHistory, ScanTime: config.ScanTime})
-	s.genesis, s.tree, s.head, s.saver, s.view = shared.Tree.Root().Header, shared.Tree, shared.Head, shared.Saver, shared.View
+	s.genesis, s.tree, s.head, s.saver = shared.Tree.Root().Header, shared.Tree, shared.Head, shared.Saver
+	if former == nil { // other goroutines read it
+		s.view = shared.View
+	}
 
 	// A stage calls only those that it is given, which were made before it.
 	s.finality = finality.New(shared)
@@ -116,13 +151,23 @@ func New(env machine.Env, store storage.Store, st storage.State, log *slog.Logge
 	// judges what those before it report. Headers reads the pages that those before it have asked for.
 	s.pipeline = []stage.Stage{s.patcher, s.applier, s.recovery, s.snapshot, s.finality, saved, s.liveness, s.headers, s.payloads}
 
+	s.recovery.AskPeersWith(s.allHavePruned)
+	if s.seedVouched {
+		s.snapshot.VouchForSeed()
+	}
+	if plan.LacksRules {
+		s.liveness.Refuse(lackingReason(plan.Rules.Record, plan.Genesis))
+	}
 	if err := s.resume(); err != nil {
 		s.loop.Stop()
-		return nil, err
+		return err
+	}
+	if former != nil {
+		s.announceHead(s.view.Latest())
 	}
 	s.loop.React()
 	s.liveness.WatchAge()
-	return s, nil
+	return nil
 }
 
 // resume takes up each stage where the disk has it. The state is placed before
@@ -179,13 +224,16 @@ func (s *Stages) progress() (p blockstore.Progress) {
 
 // publish gives the View a new picture. Without a state, the head is shown at block 0.
 func (s *Stages) publish() {
+	if s.keys.restarting {
+		return
+	}
 	p := &view.Picture{HasState: s.head.HasState(), Recent: s.head.Recent(), Seen: s.head.RecentSeen()}
 	p.Finalized, p.Base = s.head.Final(), s.genesis.Ref()
 	if !p.HasState {
 		p.Finalized, p.Recent = s.genesis, []*chain.Header{s.genesis}
 	}
 	p.Head, p.Failed = p.Recent[len(p.Recent)-1], s.loop.Err() != nil
-	p.Underway = s.loop.Underway()
+	p.Genesis, p.Underway = s.Genesis(), s.loop.Underway()
 	saved := s.saver.Counters()
 	p.Counters.HeadersSaved, p.Counters.PayloadBytesSaved, p.Counters.Commits = saved.Headers, saved.PayloadBytes, saved.Commits
 	for _, st := range s.pipeline {

@@ -28,7 +28,7 @@ func (d Disowned) First() chain.Ref { return cmp.Or(d.Final, cmp.Or(d.Unfinal...
 // FindDisowned compares a store with the keys of a genesis. If the store's headers were verified under the same keys,
 // it leaves out those that HideVoid hides, and reads only where blocks have been dropped before.
 //
-// If the genesis merely lacks a rotation that the store has seen, it is the genesis
+// If a genesis with no rules record merely lacks a rotation that the store has seen, it is the genesis
 // that is wrong, and the error wraps blockstore.ErrIncompatible.
 func FindDisowned(store Store, genesis *chain.Genesis) (d Disowned, err error) {
 	p := store.Progress()
@@ -44,7 +44,7 @@ func FindDisowned(store Store, genesis *chain.Genesis) (d Disowned, err error) {
 		return Disowned{}, err
 	}
 	earlier := blockstore.Terms{Keys: p.Keys[:min(len(p.Keys), len(genesis.Sequencers))]}
-	if block := d.First(); block.Height > 0 && earlier.HasKeysOf(genesis) {
+	if block := d.First(); block.Height > 0 && earlier.HasKeysOf(genesis) && genesis.Record() == nil {
 		return Disowned{}, fmt.Errorf("%w: the genesis lacks the rotation at height %d, under which block %s was saved; "+
 			"use the newer --genesis, or to take the rotation back, list the earlier key again from that height",
 			blockstore.ErrIncompatible, p.Keys[len(earlier.Keys)].FromHeight, block)

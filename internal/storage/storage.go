@@ -54,6 +54,9 @@ type Store interface {
 	UncomparedHeights() (blockstore.Spans, error)
 	Uncompared(height uint64) ([]*chain.Certificate, error)
 	SetUncompared(height uint64, list []*chain.Certificate) error
+	// Rules reads the two copies of the rules record, and SaveRules durably replaces them.
+	Rules() [2][]byte
+	SaveRules(record []byte) error
 	// Commit returns once the batch is durable.
 	Commit(*blockstore.Batch) error
 	// Compact does upkeep, and may drop the payloads that keep does not name.

@@ -3,6 +3,7 @@ package storage
 import (
 	"crypto/ed25519"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -17,6 +18,25 @@ func HideVoid(store Store, p blockstore.Progress) Store {
 		return store
 	}
 	return voidHidden{store, p.Rekeyed, &chain.Genesis{Sequencers: p.Keys}}
+}
+
+// VoidHider is HideVoid for a store whose keys change while it is being read.
+type VoidHider struct {
+	Store
+	hidden atomic.Pointer[Store]
+}
+
+// Hide must be called before the first read, and whenever the progress's Keys have changed.
+func (s *VoidHider) Hide(p blockstore.Progress) { s.hidden.Store(new(HideVoid(s.Store, p))) }
+
+// Entries implements Store.
+func (s *VoidHider) Entries(first, last uint64) ([]blockstore.Entry, error) {
+	return (*s.hidden.Load()).Entries(first, last)
+}
+
+// Headless implements Store.
+func (s *VoidHider) Headless(first, last uint64) (blockstore.Headless, error) {
+	return (*s.hidden.Load()).Headless(first, last)
 }
 
 type voidHidden struct {

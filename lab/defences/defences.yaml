@@ -1322,6 +1322,9 @@
 - name: A path that is no news costs no signature check
   never: 'len(m.Path) >= t.shortest'
   test: TestAPathThatIsNoNewsIsNotChecked
+- name: A rules record that is no news, or follows a bad one, costs no signature check
+  never: 'now.Sub(c.rules.failedAt) < recordGap'
+  test: TestForgedRecordsBanNobodyAndAreSeldomChecked
 - name: A retired key proves nothing
   never: 'p.cfg.Genesis.KeyRetired(m.Header.Height, p.cfg.Final().Height)'
   test: TestAKeyThatFinalityHasRetiredProvesNothing

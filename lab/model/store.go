@@ -17,6 +17,7 @@ type Store struct {
 	top        uint64             // the highest height ever saved
 	compacted  uint64             // payloads below it have been dropped
 	progress   blockstore.Progress
+	rules      []byte
 	uncompared map[blockstore.Span][]*chain.Certificate
 }
 
@@ -179,6 +180,15 @@ func (s *Store) SetUncompared(height uint64, list []*chain.Certificate) error {
 		s.uncompared = map[blockstore.Span][]*chain.Certificate{}
 	}
 	s.uncompared[blockstore.UncomparedStretch(height)] = list
+	return nil
+}
+
+// Rules implements storage.Store.
+func (s *Store) Rules() [2][]byte { return [2][]byte{s.rules, s.rules} }
+
+// SaveRules implements storage.Store.
+func (s *Store) SaveRules(record []byte) error {
+	s.rules = record
 	return nil
 }
 

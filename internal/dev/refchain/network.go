@@ -25,21 +25,42 @@ type Network struct {
 
 // NewNetwork derives a network from a seed.
 func NewNetwork(seed uint64) Network {
-	derive := func(role string) (ed25519.PrivateKey, chain.Bytes) {
-		secret := sha256.Sum256(fmt.Appendf(nil, "tessel/development/%s/%d", role, seed))
-		key := ed25519.NewKeyFromSeed(secret[:])
-		return key, chain.Bytes(key.Public().(ed25519.PublicKey))
-	}
-	sequencer, sequencerPublic := derive("sequencer")
-	finality, finalityPublic := derive("finality")
+	sequencer, finality := derive("sequencer", seed), derive("finality", seed)
 	return Network{
 		Genesis: &chain.Genesis{
 			ChainID:     ChainID,
 			Block0:      chain.Block0{TimeMs: GenesisTimeMs},
-			Sequencers:  []chain.Sequencer{{FromHeight: 1, PublicKey: sequencerPublic}},
-			FinalityKey: finalityPublic,
+			Sequencers:  []chain.Sequencer{{FromHeight: 1, PublicKey: Public(sequencer)}},
+			FinalityKey: Public(finality),
 		},
 		SequencerKey: sequencer,
 		FinalityKey:  finality,
 	}
+}
+
+// RulesKey is one of the rules keys that AddRules lists, from 0 to 2.
+func RulesKey(seed uint64, i int) ed25519.PrivateKey { return derive(fmt.Sprint("rules", i), seed) }
+
+// AddRules has a genesis that is not in use yet list three rules keys, of which two must sign.
+func AddRules(g *chain.Genesis, seed uint64) {
+	g.Rules = &chain.Rules{Threshold: 2}
+	for i := range 3 {
+		g.Rules.Keys = append(g.Rules.Keys, Public(RulesKey(seed, i)))
+	}
+}
+
+// SignRecord signs a valid record with enough of those keys.
+func SignRecord(r *chain.Record, seed uint64) *chain.Record {
+	for i := range 2 {
+		r, _ = r.Signed(RulesKey(seed, i))
+	}
+	return r
+}
+
+// Public is a key's public half, as a genesis lists it.
+func Public(key ed25519.PrivateKey) chain.Bytes { return chain.Bytes(key.Public().(ed25519.PublicKey)) }
+
+func derive(role string, seed uint64) ed25519.PrivateKey {
+	secret := sha256.Sum256(fmt.Appendf(nil, "tessel/development/%s/%d", role, seed))
+	return ed25519.NewKeyFromSeed(secret[:])
 }

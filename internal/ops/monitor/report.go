@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/internal/stages"
@@ -31,7 +32,13 @@ func StatusOf(c stages.Status, peers api.PeerCounts, addresses []string) api.Sta
 	for _, gap := range c.Gaps {
 		gaps = append(gaps, api.Span(gap))
 	}
+	var rules chain.RecordID
+	if c.Genesis != nil {
+		rules = c.Genesis.Record().ID()
+	}
 	return api.Status{
+		Rules:     rules.Number,
+		RulesHash: rules.Hash,
 		State:     api.State(c.Mode),
 		Reason:    c.Reason,
 		Stale:     c.Stale,

@@ -67,6 +67,9 @@ func openChain(ctx context.Context, o Options, genesis chain.Ref) (*Data, error)
 	}
 	blocks := blockstore.Options{FS: o.FS, Dir: o.BlocksDir, Genesis: genesis.Hash, Log: o.Log}
 	state := statedb.Options{FS: o.FS, Dir: o.StateDir, Genesis: genesis, Log: o.Log}
+	if o.Genesis != nil {
+		o.Genesis = storage.UnderSavedRules(o.Genesis, blockstore.ReadRules(o.FS, o.BlocksDir))
+	}
 	pending := migrate.Pending(o.FS, o.StateDir)
 	saved, known := blockstore.CheckpointedProgress(o.FS, o.BlocksDir)
 	if pending != nil || (known && o.Genesis != nil && !saved.HasKeysOf(o.Genesis)) { // so that a refusal changes nothing
@@ -97,6 +100,11 @@ func openChain(ctx context.Context, o Options, genesis chain.Ref) (*Data, error)
 func checkKeys(store storage.Store, genesis *chain.Genesis) error {
 	if genesis == nil {
 		return nil
+	}
+	genesis = storage.UnderSavedRules(genesis, store.Rules())
+	if had := store.Progress().Rules; had.Beats(blockstore.MarkOf(genesis)) {
+		return fmt.Errorf("%w: the node has had rules record %d, which is lost or is not signed by the rules keys of --genesis; "+
+			"check that file, or start the node, which fetches the record", blockstore.ErrIncompatible, had.Record.Number)
 	}
 	disowned, err := storage.FindDisowned(store, genesis)
 	if block := disowned.First(); block.Height > 0 {

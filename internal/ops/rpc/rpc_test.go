@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/ops/rpc"
 	"github.com/tessel-network/tessel/node"
 )
@@ -44,7 +45,9 @@ func (r *rig) getFrom(url string) string {
 }
 
 func TestEveryMethodAnswersAsItsDescriptionSays(t *testing.T) {
-	r := start(t, forwardingTo(t, acceptAll))
+	ruled := &chain.Genesis{ChainID: network.Genesis.ChainID, Block0: network.Genesis.Block0, Sequencers: network.Genesis.Sequencers, FinalityKey: network.Genesis.FinalityKey}
+	refchain.AddRules(ruled, 1)
+	r := start(t, func(c *node.Config) { forwardingTo(t, acceptAll)(c); c.Genesis = ruled })
 	other := start(t, func(c *node.Config) { c.Bootstrap = r.node.Addresses()[:1] })
 	r.await("a peer", func(s api.Status) bool { return s.Peers.Inbound+s.Peers.Outbound == 1 })
 	r.step(8)
@@ -66,6 +69,8 @@ func TestEveryMethodAnswersAsItsDescriptionSays(t *testing.T) {
 		"tessel_submitCertificate": {"certificate": chain.Bytes(final.Encode()), "force": false},
 		"tessel_checkCertifiable":  {"block": block.Header.Ref(), "previous": final.Block},
 		"tessel_getCertificate":    {},
+		"tessel_submitRules":       {"record": refchain.SignRecord(ruled.NextRecord(), 1), "force": false},
+		"tessel_getRules":          {},
 		"tessel_sendTransaction":   {"transaction": "0x01"},
 		"admin_addPeer":            {"address": other.node.Addresses()[0]},
 		"admin_removePeer":         {"id": id},

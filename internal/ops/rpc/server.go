@@ -52,6 +52,7 @@ type Backend interface {
 	SubmitBlock(context.Context, *chain.Block) error
 	SubmitCertificate(context.Context, *chain.Certificate) error
 	ForceCertificate(context.Context, *chain.Certificate) error
+	SubmitRules(ctx context.Context, r *chain.Record, force bool) error
 	CheckCertifiable(ctx context.Context, block, previous chain.Ref) error
 }
 

@@ -24,6 +24,7 @@ func (s *Server) submitMethods() jsonrpc.Methods {
 		"tessel_submitBlock":       jsonrpc.Typed(s.submitBlock),
 		"tessel_submitSegment":     jsonrpc.Typed(s.submitSegment),
 		"tessel_submitCertificate": jsonrpc.Typed(s.submitCertificate),
+		"tessel_submitRules":       jsonrpc.Typed(s.submitRules),
 		"tessel_checkCertifiable":  jsonrpc.Typed(s.checkCertifiable),
 	}
 }
@@ -73,6 +74,18 @@ func (s *Server) submitCertificate(ctx context.Context, p certificateParams) (ch
 		return certificate.Block, rejection(s.cfg.Backend.ForceCertificate(ctx, certificate))
 	}
 	return certificate.Block, rejection(s.cfg.Backend.SubmitCertificate(ctx, certificate))
+}
+
+type rulesParams struct {
+	Record *chain.Record `json:"record"`
+	Force  bool          `json:"force"`
+}
+
+func (s *Server) submitRules(ctx context.Context, p rulesParams) (chain.RecordID, error) {
+	if p.Record == nil {
+		return chain.RecordID{}, api.ErrInvalidParams.With("record is missing")
+	}
+	return p.Record.ID(), rejection(s.cfg.Backend.SubmitRules(ctx, p.Record, p.Force))
 }
 
 type certifiableParams struct {

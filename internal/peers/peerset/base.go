@@ -21,6 +21,7 @@ type base struct {
 	pins     pins
 	tip      tipWatch
 	gain     gainWatch
+	keys     keyState
 	counters Counters
 	// proofs is what Config.Unproved said at the last tick.
 	proofs struct{ starvedFor, answerTime time.Duration }

@@ -20,6 +20,7 @@ type handshake struct {
 	reach     *reachability
 	inbound   *inboundSlots
 	keepalive *keepalive
+	rules     *rulesExchange
 }
 
 // begin takes a new connection, of either direction.
@@ -84,9 +85,11 @@ func (h *handshake) expire(now time.Time) {
 }
 
 func (h *handshake) sendHello(now time.Time, c *conn, purpose wire.Purpose, echo uint64) {
+	c.rules.greeted, c.OtherKeys = true, c.OtherKeys || h.helloKeys() != h.cfg.Keys
 	h.env.Send(c.Peer, &wire.Hello{
 		Network:    h.cfg.Network,
-		Keys:       h.cfg.Keys,
+		Keys:       h.helloKeys(),
+		Rules:      h.cfg.Record.ID(),
 		Nonce:      h.keepalive.newNonce(now, c),
 		Echo:       echo,
 		Purpose:    purpose,
@@ -108,7 +111,7 @@ func (h *handshake) onHello(now time.Time, c *conn, m *wire.Hello) (answered boo
 	if c.phase != awaitHello {
 		return false
 	}
-	c.OtherKeys = m.Keys != h.cfg.Keys && m.Keys != chain.Hash{}
+	c.OtherKeys = c.OtherKeys || (m.Keys != h.cfg.Keys && m.Keys != chain.Hash{})
 	c.EarlierKeys = slices.Contains(h.cfg.EarlierKeys, m.Keys)
 	if !c.OtherKeys {
 		h.judge.suspects.Clear(c.ID)
@@ -122,6 +125,9 @@ func (h *handshake) onHello(now time.Time, c *conn, m *wire.Hello) (answered boo
 	case h.keepalive.echoed(now, c, m.Echo):
 		h.dialer.succeed(c.dial)
 		c.phase, c.port, answered = visiting, m.ListenPort, true
+	}
+	if c.phase != awaitHello {
+		h.rules.onHello(now, c, m)
 	}
 	// A hidden node speaks only with pins, which may have its address from before it was hidden.
 	if m.ListenPort == 0 && (m.Purpose == wire.ForPin || (c.dialled() && c.dial.configured)) {

@@ -60,7 +60,7 @@ func (j *judge) overLimit(c *conn, reason string) {
 	j.log("dropped a peer", "peer", c.ID.String(), "address", c.Remote, "reason", reason)
 }
 
-// badSignature bans a peer only if it has this node's keys. Between two genesis files, neither side can
+// badSignature bans a peer only if both hellos named this node's keys. Between two genesis files, neither side can
 // tell a liar from an honest node: one that follows a stolen, retired key sees its chain go on too.
 // So the peer is muted, and stays for the sake of certificates, which both sides can verify and which settle it.
 func (j *judge) badSignature(p *machine.Peer, reason string) {
@@ -69,11 +69,18 @@ func (j *judge) badSignature(p *machine.Peer, reason string) {
 		j.lied(p, reason)
 		return
 	}
-	// A signer must learn that it is not heard. A peer that does not know muting takes this for a parting.
-	if c := connOf(p); c != nil && !c.Muted {
+	switch c := connOf(p); {
+	case c == nil && j.cfg.Record != nil, c != nil && j.excuses(j.env.Now(), c):
+	case c == nil || c.Muted:
+		j.mute(p)
+	case j.cfg.Record != nil && c.rules.keys == j.helloKeys(): // by now, but not at the hellos. On its next connection it can be banned
+		j.failed(c, reason)
+		j.table.drop(c, wire.ByeReplaced)
+	default:
+		// A signer must learn that it is not heard. A peer that does not know muting takes this for a parting.
 		j.env.Send(p, &wire.Goodbye{Reason: wire.ByeOtherKeys})
+		j.mute(p)
 	}
-	j.mute(p)
 }
 
 func (j *judge) lied(p *machine.Peer, reason string) {

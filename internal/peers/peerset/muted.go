@@ -55,7 +55,9 @@ func (s *Set) reviewMuted(now time.Time) {
 
 // countDiffering fills in how many peers list keys that may be later than this node's.
 func (s *Set) countDiffering(status *Status) {
-	for _, c := range s.table.that(func(c *conn) bool { return c.OtherKeys && !c.EarlierKeys }) {
+	for _, c := range s.table.that(func(c *conn) bool {
+		return c.OtherKeys && !c.EarlierKeys && c.rules.keys != s.cfg.Keys && !s.cfg.Record.ID().Beats(c.rules.named)
+	}) {
 		status.Differing++
 		if c.Outbound {
 			status.DifferingDialled++

@@ -27,8 +27,8 @@
 //	reachability  whether this node can be dialled
 //
 // [discovery] and [bootstraps] fill the address book, and [saver] keeps it. [handshake]
-// takes a connection to its slot, and [keepalive] notices when it is dead. [Set] only
-// joins all these up, and hands each event to its owner.
+// takes a connection to its slot, and [keepalive] notices when it is dead.
+// [rulesExchange] spreads the rules record. [Set] only joins all these up, and hands each event to its owner.
 package peerset
 
 import (
@@ -62,6 +62,7 @@ type Set struct {
 	handshake  *handshake
 	keepalive  *keepalive
 	saver      *saver
+	rules      *rulesExchange
 
 	timer    machine.Timer
 	ticks    int
@@ -88,8 +89,9 @@ func New(env machine.Env, cfg Config) *Set {
 	s.introducer = &introducer{base: b, table: s.table, judge: s.judge}
 	s.inbound = &inboundSlots{base: b, table: s.table, judge: s.judge, own: s.own}
 	s.keepalive = &keepalive{base: b, table: s.table}
+	s.rules = &rulesExchange{base: b, table: s.table, judge: s.judge}
 	s.handshake = &handshake{base: b, table: s.table, judge: s.judge, dialer: s.dialer, reach: s.reach,
-		inbound: s.inbound, keepalive: s.keepalive}
+		inbound: s.inbound, keepalive: s.keepalive, rules: s.rules}
 	s.saver = &saver{base: b, table: s.table, judge: s.judge, search: s.search}
 
 	s.table.unanswered = func(d *dial) { s.dialer.fail(d, "no hello") }
@@ -232,6 +234,10 @@ func (s *Set) handle(c *conn, m wire.Message) {
 		if s.handshake.onHello(now, c, m) {
 			s.answered(now, c, m)
 		}
+	case *wire.Rules:
+		s.rules.onRules(now, c, m)
+	case *wire.RulesSeen:
+		s.rules.onSeen(c, m)
 	case *wire.Ping:
 		if c.phase == joined {
 			s.handshake.sendPong(c, m.Nonce)

@@ -56,6 +56,7 @@ type conn struct {
 	observation     observation       // ownAddress
 	exchange        exchangeState     // discovery
 	hints           hintState         // nearSlots
+	rules           rulesState        // rulesExchange
 	punch           punchState        // puncher
 	applicant       applicantState    // introducer
 	guest           bool              // inboundSlots

@@ -445,7 +445,7 @@ func (a *Applier) unwind() {
 	}
 	a.unwinding = unwinding{}
 	a.NoteUnwind(from.Height, to.Height)
-	a.keepFork(to)
+	a.KeepFork(to)
 	if a.head.Node().Dead() {
 		a.liveness.HeadRuledOut()
 	}

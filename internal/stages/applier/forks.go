@@ -26,7 +26,8 @@ type fork struct {
 	since              time.Time
 }
 
-func (a *Applier) keepFork(at *node) {
+// KeepFork notes that the head has left a branch at a block.
+func (a *Applier) KeepFork(at *node) {
 	if f := &a.forks; f.keepFor > 0 {
 		f.kept = slices.DeleteFunc(f.kept, func(k fork) bool { return k.height == at.Height })
 		f.kept = append(f.kept, fork{at.Height, at.ChainBytes(), a.loop.Now()})

@@ -79,7 +79,7 @@ func (a *Applier) switchTo(fork, target *node) {
 		return
 	}
 	a.NoteUnwind(at.Height, fork.Height)
-	a.keepFork(fork)
+	a.KeepFork(fork)
 	a.validate(done, path, winner >= 0)
 }
 

@@ -181,7 +181,7 @@ func (p *Plan) keptCheckpoint() chain.Ref {
 	return run.End()
 }
 
-// forgottenRun is the headers that only a replaced checkpoint made final, and that nothing was built on.
+// forgottenRun is the headers that only a replaced checkpoint or finality key made final, and that nothing was built on.
 type forgottenRun struct {
 	earlier, final []blockstore.Run // all the runs, before it was cut off
 	index          int              // of it in final
@@ -317,29 +317,28 @@ func (p *Plan) withParent(run blockstore.Run) (blockstore.Run, error) {
 	return run, err
 }
 
-// forget deletes what cutOffFormer has left out. Snapshots go first, so that a crash cannot leave one without its
+// forget deletes what cutOffFormer or cutOffCertified has left out. Snapshots go first, so that a crash cannot leave one without its
 // checkpoint. The headers may be far more than fit in memory, so all but the highest and those with a
 // payload are deleted. Each of those commits is under the old terms, and lists the headers that are left.
-func (p *Plan) forget() (err error) {
-	f := p.forgotten
+func (p *Plan) forget(f *forgottenRun) (err error) {
 	if f == nil {
 		return nil
 	}
 	if f.imported {
-		p.config.Log.Warn("the unfinished snapshot rests on a checkpoint that has been taken back, and will not be used")
+		p.config.Log.Warn("the unfinished snapshot rests on a checkpoint or a certificate that has been taken back, and will not be used")
 		err = p.state.MarkUnfit()
 	}
 	if err == nil {
 		err = p.state.DropIncoming()
 	}
 	for run := f.final[f.index]; err == nil && !run.Empty() && run.Last-run.First >= forgetHeights; {
-		run, err = p.shorten(run)
+		run, err = p.shorten(f, run)
 	}
 	return err
 }
 
 // shorten deletes the lowest headers of the forgotten run.
-func (p *Plan) shorten(run blockstore.Run) (blockstore.Run, error) {
+func (p *Plan) shorten(f *forgottenRun, run blockstore.Run) (blockstore.Run, error) {
 	entries, err := p.store.Entries(run.First, run.First+forgetHeights-1)
 	if err != nil {
 		return run, err
@@ -349,8 +348,8 @@ func (p *Plan) shorten(run blockstore.Run) (blockstore.Run, error) {
 		return run, err
 	}
 	saved := p.store.Progress()
-	saved.Earlier, saved.Final = p.forgotten.earlier, slices.Clone(p.forgotten.final)
-	saved.Final[p.forgotten.index] = run
+	f.final[f.index] = run
+	saved.Earlier, saved.Final = f.earlier, slices.Clone(f.final)
 	batch := blockstore.Batch{Progress: &saved}
 	for _, e := range entries {
 		if e.Parts&blockstore.Payload == 0 {

@@ -18,6 +18,7 @@
 //	checkpoint.go  what another checkpoint changes
 //	rule.go        what another rule changes
 //	keys.go        what other keys change
+//	rules.go       what a rules record changes
 //	paging.go      keeping distant final headers on disk only, which bounds memory over any history
 package finality
 
@@ -38,7 +39,7 @@ import (
 //
 // Invariants:
 //   - there is at least one run, and they rise without overlapping;
-//   - the certificate only moves up, and not at all after a permanent finding;
+//   - under one finality key the certificate only moves up, and not at all after a permanent finding;
 //   - one that has been saved leaves the progress only once it is in its file, or its height is applied and in a run;
 //   - a header in the tree that contradicts the end of a run is dead;
 //   - the checkpoint is never dropped, and is compared with the first run before any answer;
@@ -52,6 +53,9 @@ type Tracker struct {
 	window  *window.Window
 	genesis chain.Hash
 	terms   blockstore.Terms
+
+	rules       blockstore.RulesMark
+	finalityKey chain.Bytes // as in the progress
 
 	runs, earlier []blockstore.Run
 	certificate   *chain.Certificate
@@ -80,6 +84,7 @@ func New(s *stage.Shared) *Tracker {
 	t := &Tracker{
 		loop: s.Loop, store: s.Store, tree: s.Tree, head: s.Head, saver: s.Saver, window: s.Window, genesis: s.Genesis.Origin().Header.Hash(), terms: p.Terms,
 		runs: slices.Clone(p.Final), earlier: slices.Clone(p.Earlier), certificate: p.Certificate, evidence: p.Evidence,
+		rules: p.Rules, finalityKey: p.FinalityKey,
 	}
 	if t.hasRule = s.Rule != nil; t.hasRule {
 		t.unjudged = p.Unruled.Without(0, p.Checkpoint.Height)
@@ -114,6 +119,7 @@ func (t *Tracker) Record(p *blockstore.Progress) {
 	saved := t.saver.Durable()
 	p.Final, p.Earlier = slices.Clone(t.runs), slices.Clone(t.earlier)
 	p.Certificate, p.Evidence, p.Terms = t.certificate, t.evidence, t.terms
+	p.Rules, p.FinalityKey = t.rules, t.finalityKey
 	p.Unruled, p.RetiredUpTo, p.Rekeyed = t.stillUnruled(), saved.RetiredUpTo, saved.Rekeyed
 	p.Pardoned = saved.Pardoned && !t.head.Recovered()
 }

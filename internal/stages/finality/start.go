@@ -27,15 +27,20 @@ type Config struct {
 type Plan struct {
 	blockstore.Progress // as the node will start with it
 
+	Genesis    *chain.Genesis // under the best rules record that the node has
+	LacksRules bool           // it has had a better one
+
 	config Config
 	store  storage.Store
 	state  storage.State
 
-	batch     blockstore.Batch // marks to add and remove, and the blocks of retired keys
-	retired   []chain.Ref      // unfinal blocks of retired keys, which the state must leave
-	unjudged  []chain.Ref      // damaged blocks that the state must leave, to meet the rule when they have come again
-	forgotten *forgottenRun    // or nil
-	urgent    bool             // the saved progress would vouch wrongly for what is built next
+	batch        blockstore.Batch // marks to add and remove, and the blocks of retired keys
+	retired      []chain.Ref      // unfinal blocks of retired keys, which the state must leave
+	unjudged     []chain.Ref      // damaged blocks that the state must leave, to meet the rule when they have come again
+	unsavedRules []byte           // the record, unless both copies have it
+	uncertified  []*forgottenRun  // what rested on a finality key that has been replaced
+	forgotten    *forgottenRun    // or nil
+	urgent       bool             // the saved progress would vouch wrongly for what is built next
 }
 
 // Inspect compares a directory with the terms of a start, before anything else reads it. It writes
@@ -52,7 +57,7 @@ func Inspect(store storage.Store, st storage.State, config Config) (*Plan, error
 	if p.Kept.From <= 1 {
 		p.Kept.Slice = config.Slice // once anything is pruned, it is too late to choose another
 	}
-	for _, fit := range []func() error{p.fitKeys, p.fitRule, p.fitCheckpoint, p.addFirstHeader} {
+	for _, fit := range []func() error{p.fitRules, p.fitRule, p.fitCheckpoint, p.addFirstHeader} {
 		if err := fit(); err != nil {
 			return nil, err
 		}
@@ -62,7 +67,7 @@ func Inspect(store storage.Store, st storage.State, config Config) (*Plan, error
 		config.Log.Warn("no checkpoint is given, so the node keeps the one under which its state was fetched; to check every block instead, start it on an empty directory",
 			"checkpoint", p.Checkpoint)
 	}
-	rejudged := (len(saved.Keys) > 0 && !saved.HasKeysOf(config.Genesis)) || (saved.Rule != "" && lastRule(p.Terms) != lastRule(saved.Terms))
+	rejudged := (len(saved.Keys) > 0 && !p.LacksRules && !saved.HasKeysOf(p.Genesis)) || (saved.Rule != "" && lastRule(p.Terms) != lastRule(saved.Terms))
 	if err := store.Unread(); rejudged && err != nil { // such a block would never be judged by these terms
 		return nil, fmt.Errorf("the saved blocks must be judged by the new keys or rule, but %w", err)
 	}
@@ -77,11 +82,18 @@ func Inspect(store storage.Store, st storage.State, config Config) (*Plan, error
 // A power cut may keep a later block and lose the progress that came with it. So a change that
 // matters to such a block is saved here, and any other waits for the node's first commit.
 func (p *Plan) Apply() error {
+	if p.unsavedRules != nil {
+		if err := p.store.SaveRules(p.unsavedRules); err != nil {
+			return err
+		}
+	}
 	if err := p.unwindState(); err != nil {
 		return err
 	}
-	if err := p.forget(); err != nil {
-		return err
+	for _, run := range append(p.uncertified, p.forgotten) {
+		if err := p.forget(run); err != nil {
+			return err
+		}
 	}
 	if b := p.batch; p.urgent || len(b.Puts)+len(b.Discards)+len(b.Pardons) > 0 {
 		b.Progress = &p.Progress

@@ -18,13 +18,14 @@ func (t *Tracker) HasCertificate(block chain.Ref) bool {
 // Submission is what has become of a certificate from the node's own signer.
 type Submission struct {
 	*chain.Certificate
-	reading  bool // the final header at its height is being read
-	compared bool // with the final block at its height, which is its own if it has begun a run
+	tracker  *Tracker // that took it, or nil
+	reading  bool     // the final header at its height is being read
+	compared bool     // with the final block at its height, which is its own if it has begun a run
 }
 
 // Submit is Offer for the node's own signer, whose certificate is compared however many others are.
 func (t *Tracker) Submit(c *chain.Certificate) *Submission {
-	s := &Submission{Certificate: c}
+	s := &Submission{Certificate: c, tracker: t}
 	t.offer(c, false)
 	if t.loop.Stopped() || t.evidence.Finding.Permanent() {
 		return s
@@ -44,7 +45,7 @@ func (t *Tracker) Saved(c *Submission) (bool, error) {
 	durable, height := t.saver.Durable(), c.Block.Height
 	reaches := func(r blockstore.Run) bool { return r.First <= height+1 && height <= r.Last }
 	switch {
-	case c.reading:
+	case c.reading && c.tracker == t:
 	case names(durable.Conflict, c.Block), names(durable.Certificate, c.Block):
 		return true, nil
 	case names(t.evidence.Conflict, c.Block), names(t.certificate, c.Block):

@@ -1,6 +1,7 @@
 package finality
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -146,7 +147,7 @@ func (t *Tracker) compareKept() {
 	if !ok {
 		return
 	}
-	job := comparison{stretch: blockstore.UncomparedStretch(height), runs: runs, applied: applied, built: t.built()}
+	job := comparison{stretch: blockstore.UncomparedStretch(height), runs: runs, applied: applied, built: t.built(), key: t.finalityKey}
 	take := func(c *chain.Certificate) bool {
 		if blockstore.UncomparedStretch(c.Block.Height) != job.stretch {
 			return false
@@ -167,7 +168,9 @@ func (t *Tracker) compareKept() {
 			t.evidence.Overtaken = slices.DeleteFunc(slices.Clone(t.evidence.Overtaken), filed)
 		}
 		for _, c := range job.compared {
-			if c.twice {
+			if c.twice && !bytes.Equal(job.key, t.finalityKey) {
+				t.keep(c.Certificate) // the other may no longer count
+			} else if c.twice {
 				t.conflict(c.Certificate, c.final, false)
 			} else {
 				t.compare(claim{c.Block, c.Certificate}, c.final)
@@ -195,8 +198,9 @@ type comparison struct {
 	stretch blockstore.Span
 	runs    []blockstore.Run
 	added   []*chain.Certificate
-	applied uint64 // as saved; files lose their certificates up to here
-	built   uint64 // no new certificate up to here needs a file
+	applied uint64      // as saved; files lose their certificates up to here
+	built   uint64      // no new certificate up to here needs a file
+	key     chain.Bytes // see counts
 
 	compared []outcome
 	unread   error // why a header in a run could not be read
@@ -218,6 +222,8 @@ func (j *comparison) run(store storage.Store) error {
 	for _, c := range j.added {
 		if i := atHeight(list, c.Block.Height); i < 0 {
 			list = append(list, c)
+		} else if !counts(list[i], j.key) {
+			list[i] = c
 		} else if list[i].Block != c.Block {
 			j.compared = append(j.compared, outcome{c, list[i].Block.Hash, true})
 		}
@@ -225,7 +231,10 @@ func (j *comparison) run(store storage.Store) error {
 	if len(j.compared) == 0 { // or else both stay as evidence
 		list = slices.DeleteFunc(list, func(c *chain.Certificate) bool {
 			height := c.Block.Height
-			return j.agrees(store, c) && (height <= j.applied || (height <= j.built && atHeight(before, height) < 0))
+			if !j.agrees(store, c) {
+				return !counts(c, j.key)
+			}
+			return height <= j.applied || (height <= j.built && atHeight(before, height) < 0)
 		})
 	}
 	if slices.Equal(list, before) {

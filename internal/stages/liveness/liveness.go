@@ -78,6 +78,7 @@ type Monitor struct {
 
 	wasLive  bool   // at some time since the start
 	isLive   bool   // as last decided
+	refused  string // see Refuse
 	stuck    string // see SetStuck
 	ruledOut uint64 // the height of a certificate that ruled out the head
 	budget   budget
@@ -131,3 +132,9 @@ func (m *Monitor) Live() bool { return m.isLive }
 // SetStuck adds to a syncing node's reason why its download stands still, or with
 // an empty string, takes that back.
 func (m *Monitor) SetStuck(why string) { m.stuck = why }
+
+// Refuse has the node answer nothing from now on, because its keys are in doubt.
+func (m *Monitor) Refuse(why string) { m.refused = why }
+
+// Rekey goes over to the keys of a rules record that voids no block.
+func (m *Monitor) Rekey(next *chain.Genesis) { m.genesis = next }

@@ -15,6 +15,7 @@ var refusals = [...]struct {
 	why  func(*Monitor, *view.Picture) string
 }{
 	{view.Halted, (*Monitor).halted},
+	{view.Syncing, (*Monitor).doubtsKeys},
 	{view.Syncing, (*Monitor).lacksState},
 	{view.Unwinding, (*Monitor).unwinding},
 	{view.Syncing, (*Monitor).behind},
@@ -41,6 +42,8 @@ func (m *Monitor) halted(*view.Picture) string {
 	}
 	return ""
 }
+
+func (m *Monitor) doubtsKeys(*view.Picture) string { return m.refused }
 
 // lacksState applies while there is no state that can be trusted, or only one that is older than the node has had.
 func (m *Monitor) lacksState(p *view.Picture) string {

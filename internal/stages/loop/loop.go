@@ -53,6 +53,9 @@ func New(env machine.Env, log *slog.Logger, hooks Hooks) *Loop {
 	return &Loop{Log: log, Start: env.Now(), env: env, hooks: hooks, ctx: ctx, stop: stop}
 }
 
+// Succeed takes over the listeners and the Start of a loop that has stopped.
+func (l *Loop) Succeed(former *Loop) { l.Start, l.listeners = former.Start, former.listeners }
+
 // Now is the Env's clock.
 func (l *Loop) Now() time.Time { return l.env.Now() }
 

@@ -53,7 +53,7 @@ type Shared struct {
 }
 
 // Open makes the parts below Loop, at block 0 and from a saved progress. Payloads of so many bytes may wait to be saved.
-// Of the View's configuration, it fills in what it has.
+// Of the View's configuration, it fills in what it has. A View that is set already stays.
 func (s *Shared) Open(saved blockstore.Progress, memoryBytes int, w window.Config, v view.Config) {
 	s.Tree = blocktree.New(s.Genesis.Origin().Header, w.PageHeights())
 	s.Head = blocktree.NewHead(s.Loop, s.Tree)
@@ -61,7 +61,9 @@ func (s *Shared) Open(saved blockstore.Progress, memoryBytes int, w window.Confi
 	s.Window = window.New(s.Loop, s.State, s.Tree, s.Head, s.Saver, w)
 	v.Store, v.State, v.Genesis, v.First = s.Store, s.State, s.Genesis.Origin(), s.First()
 	v.Start, v.Now, v.Check = s.Loop.Start, s.Loop.Now, s.Check
-	s.View = view.NewWriter(v)
+	if s.View == nil {
+		s.View = view.NewWriter(v)
+	}
 }
 
 // First is the first block of a chain that has moved here, or nil. To the stages, that is an ordinary chain

@@ -21,6 +21,7 @@ const (
 
 // Status is a consistent picture of the stages.
 type Status struct {
+	Genesis   *chain.Genesis // under the rules record in force
 	Mode      Mode
 	Reason    string // for an operator; empty when live
 	Failed    bool   // it has halted because its disk failed, and not for finality; the process is ending

@@ -65,6 +65,9 @@ type View struct {
 // Status describes the stages.
 func (v *View) Status() Status { return v.statusOf(v.latest.Load()) }
 
+// Genesis is that of Status.
+func (v *View) Genesis() *chain.Genesis { return v.latest.Load().Genesis }
+
 // DecidedStatus is Status as a query would find it; see decided.
 func (v *View) DecidedStatus() Status { return v.statusOf(v.decided()) }
 

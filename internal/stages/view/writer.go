@@ -1,6 +1,7 @@
 package view
 
 import (
+	"sync"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -72,6 +73,7 @@ type Config struct {
 // Writer is the stages' side of a View.
 type Writer struct {
 	view       *View
+	recovered  sync.Once
 	frozen     *Picture
 	noted      []Line    // by NoteLeft, since the last picture
 	notedAbove chain.Ref // the parent of the last of those
@@ -123,8 +125,8 @@ func (w *Writer) Frozen() *Picture { return w.frozen }
 // Thaw undoes Freeze.
 func (w *Writer) Thaw() { w.frozen = nil }
 
-// MarkRecovered closes View.Recovered. It is called once.
-func (w *Writer) MarkRecovered() { close(w.view.recovered) }
+// MarkRecovered closes View.Recovered, unless it has done so.
+func (w *Writer) MarkRecovered() { w.recovered.Do(func() { close(w.view.recovered) }) }
 
 // HasDamage reports whether TakeDamage would return any.
 func (w *Writer) HasDamage() bool { return w.view.damage.Load() != nil }

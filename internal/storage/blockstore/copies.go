@@ -31,8 +31,8 @@ func RecordPaths(dir string) [2]string {
 
 // PathsBeside lists all that the store in a directory may have outside of it.
 func PathsBeside(dir string) []string {
-	copies := RecordPaths(dir)
-	return slices.Concat(copies[:], []string{UncomparedPath(dir)}, releasedPaths(dir))
+	copies, rules := RecordPaths(dir), RulesPaths(dir)
+	return slices.Concat(copies[:], rules[:], []string{UncomparedPath(dir)}, releasedPaths(dir))
 }
 
 func beside(dir, suffix string) string { return filepath.Clean(dir) + suffix }

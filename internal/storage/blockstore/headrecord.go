@@ -24,10 +24,12 @@ type headRecord struct {
 	Offset  uint32
 
 	HighWater             HighWater
-	Certificate, Conflict []byte    `json:",omitempty"`
-	Finding               Finding   `json:",omitzero"` // if it has halted the node
-	Verdict               chain.Ref `json:",omitzero"` // the highest
-	History, StateHistory *uint64   `json:",omitempty"`
+	Certificate, Conflict []byte      `json:",omitempty"`
+	Finding               Finding     `json:",omitzero"` // if it has halted the node
+	Verdict               chain.Ref   `json:",omitzero"` // the highest
+	History, StateHistory *uint64     `json:",omitempty"`
+	Rules                 RulesMark   `json:",omitzero"`
+	FinalityKey           chain.Bytes `json:",omitempty"`
 
 	sequence uint64 // of the copy that it was read from; zero if it was not
 }
@@ -49,7 +51,7 @@ func (p Progress) record(salt uint32, end place) *headRecord {
 	r := &headRecord{
 		Salt: salt, Segment: end.segment, Offset: end.offset, HighWater: p.HighWater,
 		Certificate: encodeCertificate(p.Certificate), Conflict: encodeCertificate(p.Conflict), Verdict: p.Verdicts.Highest(),
-		History: p.History, StateHistory: p.StateHistory,
+		History: p.History, StateHistory: p.StateHistory, Rules: p.Rules, FinalityKey: p.FinalityKey,
 	}
 	if p.Finding.HoldsUnder(p.Terms) {
 		r.Finding = p.Finding
@@ -155,7 +157,8 @@ func isBetter(w, other HighWater) bool {
 func (p *Progress) takeRecord(r *headRecord, highWater, halts bool) error {
 	certificate, err := decodeCertificate(r.Certificate)
 	conflict, conflictErr := decodeCertificate(r.Conflict)
-	if certificate != nil && (p.Certificate == nil || certificate.Block.Height > p.Certificate.Block.Height) {
+	counts := p.takeRules(r, halts)
+	if counts && certificate != nil && (p.Certificate == nil || certificate.Block.Height > p.Certificate.Block.Height) {
 		p.Certificate = certificate
 	}
 	if p.History != nil || p.Applied == 0 { // blocks of an earlier version may be an archive's, whatever the record says
@@ -165,7 +168,7 @@ func (p *Progress) takeRecord(r *headRecord, highWater, halts bool) error {
 	if highWater {
 		p.HighWater = r.HighWater
 	}
-	if halts {
+	if halts && counts {
 		p.Conflict, p.Verdicts = cmp.Or(p.Conflict, conflict), p.Verdicts.With(r.Verdict)
 		switch {
 		case r.Finding.Cause == "" || r.Finding == p.Finding || p.Finding.Permanent():

@@ -22,7 +22,10 @@ type Progress struct {
 	Earlier     []Run
 	Certificate *chain.Certificate // the highest; may be nil
 	Evidence
-	Terms // that the node was last run with
+	Terms           // that the node was last run with
+	Rules RulesMark `json:",omitzero"`
+	// FinalityKey is the one whose certificates the runs rest on. It is nil for the founding one.
+	FinalityKey chain.Bytes `json:",omitempty"`
 	// Unruled is the heights at which a block may have been applied, or have filled a gap, without Terms.Rule.
 	Unruled Spans `json:",omitempty"`
 	// RetiredUpTo is the highest block that was ever dropped since its key had been retired.

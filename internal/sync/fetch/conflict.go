@@ -42,8 +42,12 @@ func (g *gossip) noteBrought(c *chain.Certificate) {
 	}), c)
 }
 
-// spreadConflict sends the peers two certificates in turn, for as long as the node runs.
+// spreadConflict sends the peers two certificates in turn, for as long as they are the finality key's.
 func (g *gossip) spreadConflict(c, next *chain.Certificate) {
+	if genesis := g.config.Genesis; genesis.Record() != nil && genesis.VerifyCertificate(c) != nil {
+		g.finality.conflicting = false
+		return
+	}
 	for _, s := range g.suppliers {
 		if !g.mayHaveRecovered(s) {
 			g.env.Send(s.peer, &wire.Finality{Certificate: c})

@@ -119,6 +119,13 @@ func (p *Policy) Following() bool { return p.following }
 // Announced takes a verified header that a peer has sent.
 func (p *Policy) Announced(h *chain.Header) { p.forecast.add(h, p.relay) }
 
+// Forget begins the forecast again if it rests on a header that is void.
+func (p *Policy) Forget(void func(*chain.Header) bool) {
+	if h := p.forecast.newest; h != nil && void(h) {
+		p.forecast = forecast{}
+	}
+}
+
 // ChainRate is the bytes a second that fetching the chain takes, or zero if that is not known yet.
 func (p *Policy) ChainRate() float64 {
 	_, fetched := p.forecast.rates()

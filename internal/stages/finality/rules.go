@@ -1,0 +1,130 @@
+package finality
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+)
+
+// fitRules puts the start under the best rules record, and plans for its keys. If the node has had a
+// better record than any that it can find, nothing is judged by the keys that it is left with.
+func (p *Plan) fitRules() error {
+	copies := p.store.Rules()
+	p.config.Genesis = storage.UnderSavedRules(p.config.Genesis, copies)
+	p.Genesis = p.config.Genesis
+	mark := blockstore.MarkOf(p.Genesis)
+	if p.LacksRules = p.Rules.Beats(mark); p.LacksRules {
+		return nil
+	}
+	if r := p.Genesis.Record(); r != nil {
+		if encoded := r.Encode(); !bytes.Equal(copies[0], encoded) || !bytes.Equal(copies[1], encoded) {
+			p.unsavedRules = encoded
+		}
+	}
+	p.urgent = p.urgent || p.Rules != mark
+	p.Rules = mark
+	if err := p.fitFinalityKey(); err != nil {
+		return err
+	}
+	return p.fitKeys()
+}
+
+// changedKey is what Progress.FinalityKey is under a genesis.
+func changedKey(g *chain.Genesis) chain.Bytes {
+	if key := chain.Bytes(g.CurrentFinalityKey()); !bytes.Equal(key, g.FinalityKey) {
+		return key
+	}
+	return nil
+}
+
+// fitFinalityKey forgets the certificates of a key that has been replaced, with the halts
+// that they caused and the final headers that the node has not built on.
+func (p *Plan) fitFinalityKey() error {
+	key := changedKey(p.Genesis)
+	if bytes.Equal(p.FinalityKey, key) {
+		return nil
+	}
+	retired := func(c *chain.Certificate) bool { return c == nil || p.Genesis.VerifyCertificate(c) != nil }
+	highest := p.Certificate
+	if first := p.Genesis.Record().FinalityCertificate(); retired(highest) || (first != nil && first.Block.Height > highest.Block.Height) {
+		highest = first
+	}
+	if retired(p.Conflict) {
+		p.Conflict = nil
+	}
+	p.Overtaken = slices.DeleteFunc(slices.Clone(p.Overtaken), retired)
+	p.FinalityKey, p.Certificate, p.Finding, p.urgent = key, nil, blockstore.Finding{}, true
+	err := p.cutOffCertified()
+	p.Certificate = highest
+	return err
+}
+
+// cutOffCertified takes out of the runs all that rests neither on the checkpoint nor on the node's having applied it.
+func (p *Plan) cutOffCertified() error {
+	if len(p.Final) == 0 {
+		return nil
+	}
+	if !p.nothingBuilt() {
+		p.undoSkip()
+	}
+	var standing, all []blockstore.Run
+	var cut []int // indexes in all
+	for i, run := range p.Final {
+		kept := run
+		kept.Certified = 0
+		end, err := p.lastStanding(kept, i == 0, p.Checkpoint)
+		if err != nil {
+			return err
+		}
+		if end != (chain.Ref{}) {
+			kept.Last, kept.Hash, kept.Certified = end.Height, end.Hash, min(run.Certified, p.Applied, end.Height)
+			standing, all = append(standing, kept), append(all, kept)
+			run.First, run.Parent = end.Height+1, end.Hash
+		}
+		if end != run.End() {
+			cut, all = append(cut, len(all)), append(all, run)
+		}
+	}
+	imported, importing := p.state.Importing()
+	for _, index := range cut {
+		p.uncertified = append(p.uncertified, &forgottenRun{p.Earlier, all, index, importing && imported.Highest > standing[0].Last})
+	}
+	p.Final, p.Ceiling = standing, min(p.Ceiling, standing[0].Last)
+	return nil
+}
+
+// counts reports whether a certificate is of the finality key in force. One that was kept under an earlier key may not be.
+func counts(c *chain.Certificate, changedKey chain.Bytes) bool {
+	return changedKey == nil || c.SignedBy(ed25519.PublicKey(changedKey))
+}
+
+// CanRekey reports whether Rekey will do for a genesis that voids no block, so that the stages need not start again.
+func (t *Tracker) CanRekey(next *chain.Genesis) bool {
+	if t.evidence.Finding.Cause != "" || t.Halted() {
+		return false
+	} else if bytes.Equal(t.finalityKey, changedKey(next)) {
+		return true
+	}
+	// There is nothing to forget if the node has applied each final block, or the new key vouches for it too.
+	certified := next.Record().FinalityCertificate().Block
+	stands := func(block chain.Ref) bool {
+		n, top := t.tree.Get(block), t.tree.Get(certified)
+		return block == certified || (n != nil && (t.head.HasApplied(n) || (top != nil && t.tree.Ancestor(top, n.Height) == n)))
+	}
+	return len(t.open) == 0 && !slices.ContainsFunc(t.runs, func(r blockstore.Run) bool { return !stands(r.End()) })
+}
+
+// Rekey goes over to the keys of a rules record that has been saved.
+func (t *Tracker) Rekey(next *chain.Genesis) {
+	t.terms.Keys, t.rules = next.Sequencers, blockstore.MarkOf(next)
+	t.saver.SaveProgress()
+	t.saver.Hurry()
+	if key := changedKey(next); !bytes.Equal(t.finalityKey, key) {
+		t.finalityKey, t.certificate = key, nil
+		t.Offer(next.Record().FinalityCertificate())
+	}
+}

@@ -1,0 +1,261 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/seal"
+)
+
+var heir = refchain.NewNetwork(2)
+
+func ruledConfig(fs vfs.FS, peers ...*Node) Config {
+	cfg := config(fs)
+	cfg.Genesis, cfg.AllowStaleStart = refchain.NewNetwork(1).Genesis, true
+	refchain.AddRules(cfg.Genesis, 1)
+	for _, p := range peers {
+		cfg.Bootstrap = append(cfg.Bootstrap, p.Addresses()[0])
+	}
+	return cfg
+}
+
+func rotationOf(n *Node, from uint64, key ed25519.PrivateKey) *chain.Record {
+	r := n.genesis().NextRecord()
+	r.Sequencers = append(r.Sequencers, chain.Sequencer{FromHeight: from, PublicKey: refchain.Public(key)})
+	return refchain.SignRecord(r, 1)
+}
+
+func finalityChangeOf(n *Node, certified chain.Ref) *chain.Record {
+	r := n.genesis().NextRecord()
+	r.FinalityKey = refchain.Public(heir.FinalityKey)
+	return refchain.SignRecord(r, 1).Certified(chain.SignCertificate(r.Network(), certified, heir.FinalityKey))
+}
+
+// grow signs blocks that each set the state's one key to a word and their height. It returns the last once some nodes have it.
+func grow(t *testing.T, key ed25519.PrivateKey, word string, count int, nodes ...*Node) (last *chain.Header) {
+	t.Helper()
+	for last = nodes[0].head(); count > 0; count-- {
+		value := fmt.Append(nil, word, last.Height+1)
+		diff := chain.NewDiff([]chain.Write{{Key: []byte("k"), Value: value}})
+		b, err := seal.Sequencer{Key: key}.Seal(seal.Draft{Parent: last, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.LeafHash(proof.PathOf([]byte("k")), value)})
+		must(t, err)
+		must(t, nodes[0].SubmitBlock(t.Context(), b.Block))
+		last = b.Header
+	}
+	for _, n := range nodes {
+		awaitAnswer(t, n, fmt.Sprint(word, last.Height))
+	}
+	return last
+}
+
+func awaitAnswer(t *testing.T, n *Node, want string) {
+	t.Helper()
+	defer func() {
+		if t.Failed() {
+			t.Logf("%+v", n.Status())
+		}
+	}()
+	await(t, "the answer "+want, func() bool {
+		_, values, err := n.Get(api.Latest, []byte("k"))
+		return err == nil && string(values[0]) == want
+	})
+}
+
+func TestARevocationTakesRunningNodesAndTheirSubscribersOffTheThiefsBranch(t *testing.T) {
+	source := run(t, ruledConfig(vfs.NewMem()))
+	follower := run(t, ruledConfig(vfs.NewMem(), source))
+	fork := grow(t, keys.SequencerKey, "true", 3, source, follower)
+	grow(t, keys.SequencerKey, "stolen", 4, follower, source)
+	heads := follower.Heads()
+	changes, err := follower.Changes(api.Filter{})
+	must(t, err)
+
+	r := rotationOf(source, fork.Height+1, heir.SequencerKey)
+	if err := source.SubmitRules(t.Context(), r, false); !errors.Is(err, api.ErrRejected) || !strings.Contains(err.Error(), "sign record 2") {
+		t.Fatalf("without force: %v", err)
+	}
+	must(t, source.SubmitRules(t.Context(), r, true))
+	must(t, source.SubmitRules(t.Context(), r, false))
+	awaitAnswer(t, follower, "true3")
+	grow(t, heir.SequencerKey, "heir", 1, source, follower)
+
+	for event := (api.HeadEvent{}); event.Type != "reorg"; {
+		event, err = heads.Next(t.Context())
+		if must(t, err); event.Type == "reorg" && len(event.Removed) != 4 {
+			t.Errorf("the reorg is %+v", event)
+		}
+	}
+	for _, want := range []string{"undo 7", "undo 6", "undo 5", "undo 4", "apply 4"} {
+		event, err := changes.Next(t.Context())
+		if must(t, err); fmt.Sprint(event.Type, " ", event.Height) != want {
+			t.Fatalf("want %s, got %+v", want, event)
+		}
+	}
+	if r := follower.Report(); len(r.Bans) > 0 || follower.Status().Rules != 1 {
+		t.Errorf("it has record %d, and the bans %v", follower.Status().Rules, r.Bans)
+	}
+}
+
+func TestAFinalBlockThatARecordVoidsStaysAndGetsItsSignatureAgain(t *testing.T) {
+	source, late := run(t, ruledConfig(vfs.NewMem())), run(t, ruledConfig(vfs.NewMem()))
+	must(t, source.SubmitRules(t.Context(), rotationOf(source, 2, heir.SequencerKey), false))
+	grow(t, keys.SequencerKey, "true", 1, source)
+	final := grow(t, heir.SequencerKey, "true", 2, source)
+	for height := range final.Height {
+		b, err := source.Block(api.AtHeight(height + 1))
+		must(t, err)
+		must(t, late.SubmitBlock(t.Context(), &chain.Block{Header: b.Header.Fields.Sign(keys.SequencerKey), Body: b.Body, Diff: b.Diff}))
+	}
+	must(t, late.ForceCertificate(t.Context(), certificateOf(final)))
+	await(t, "finality", func() bool { return late.Status().Finalized == final.Ref() })
+	must(t, late.call(func() error { return late.core.Peers.Add(source.network.Self()) }))
+	grow(t, heir.SequencerKey, "true", 1, source, late)
+	await(t, "the right signature", func() bool {
+		b, err := late.Block(api.AtHeight(2))
+		return err == nil && late.genesis().VerifyHeader(b.Header) == nil
+	})
+}
+
+func TestANodeThatHasLostItsRecordAnswersNothingAndDropsNothing(t *testing.T) {
+	for _, loss := range []string{"one copy", "both copies", "the rules keys"} {
+		fs := vfs.NewMem()
+		source := run(t, ruledConfig(vfs.NewMem()))
+		n := run(t, ruledConfig(fs, source))
+		grow(t, keys.SequencerKey, "true", 2, source, n)
+		must(t, source.SubmitRules(t.Context(), rotationOf(source, 3, heir.SequencerKey), false))
+		head := grow(t, heir.SequencerKey, "heir", 2, source, n)
+		must(t, n.Close())
+
+		cfg := ruledConfig(fs)
+		copies := blockstore.RulesPaths(cfg.DataDir + "/" + BlocksDir)
+		cfg.Hidden, cfg.Pinned = true, run(t, config(vfs.NewMem())).Addresses()[:1]
+		switch loss {
+		case "the rules keys":
+			cfg.Genesis = keys.Genesis
+		case "both copies":
+			must(t, fs.Remove(copies[1]))
+			fallthrough
+		default:
+			must(t, fs.Remove(copies[0]))
+		}
+		if n = run(t, cfg); loss == "one copy" {
+			awaitAnswer(t, n, "heir4")
+			_, err := fs.Stat(copies[0])
+			must(t, err)
+			continue
+		}
+		_, _, err := n.Get(api.Latest, []byte("k"))
+		if !errors.Is(err, api.ErrNotLive) || !strings.Contains(err.Error(), "has had rules record 1") || n.head().Ref() != head.Ref() {
+			t.Errorf("without %s it is at %s, and answers: %v", loss, n.head().Ref(), err)
+		}
+		if loss == "the rules keys" {
+			must(t, n.Close())
+			n = run(t, ruledConfig(fs, source))
+		} else {
+			must(t, n.call(func() error { return n.core.Peers.Add(source.network.Self()) }))
+		}
+		grow(t, heir.SequencerKey, "heir", 1, source, n)
+	}
+}
+
+func TestAHaltedNodePassesOnTheRecordThatFreesIt(t *testing.T) {
+	fs := vfs.NewMem()
+	source := run(t, ruledConfig(vfs.NewMem()))
+	halted := run(t, ruledConfig(fs, source))
+	head := grow(t, keys.SequencerKey, "true", 4, source, halted)
+	must(t, source.ForceCertificate(t.Context(), certificateOf(head)))
+	await(t, "finality", func() bool { return halted.Status().Finalized == head.Ref() })
+	wrong := chain.SignCertificate(keys.Genesis.Network(), chain.Ref{Height: 4, Hash: chain.Hash{1}}, keys.FinalityKey)
+	must(t, halted.ForceCertificate(t.Context(), wrong))
+	await(t, "the halt", func() bool { return halted.Status().State == api.Halted })
+
+	must(t, halted.SubmitRules(t.Context(), finalityChangeOf(halted, head.Ref()), true))
+	await(t, "the record", func() bool { return source.Status().Rules == 1 })
+	grow(t, keys.SequencerKey, "true", 1, source, halted)
+	if err := halted.ForceCertificate(t.Context(), wrong); !errors.Is(err, api.ErrRejected) {
+		t.Errorf("the wrong certificate again: %v", err)
+	}
+	must(t, halted.Close())
+	awaitAnswer(t, run(t, ruledConfig(fs)), "true5")
+}
+
+func TestANewFinalityKeyMustCertifyAsMuchAndCannotTakeFinalityBack(t *testing.T) {
+	n := run(t, ruledConfig(vfs.NewMem()))
+	early := grow(t, keys.SequencerKey, "true", 2, n)
+	final := grow(t, keys.SequencerKey, "true", 2, n)
+	must(t, n.ForceCertificate(t.Context(), certificateOf(final)))
+	await(t, "finality", func() bool { return n.Status().Finalized == final.Ref() })
+	rival := chain.Ref{Height: final.Height, Hash: chain.Hash{1}}
+	for _, block := range []chain.Ref{early.Ref(), rival} {
+		if err := n.SubmitRules(t.Context(), finalityChangeOf(n, block), false); !errors.Is(err, api.ErrRejected) || n.Status().Rules != 0 {
+			t.Errorf("with a certificate for %s: %v", block, err)
+		}
+	}
+	must(t, n.SubmitRules(t.Context(), finalityChangeOf(n, rival), true))
+	await(t, "the halt", func() bool { return n.Status().State == api.Halted })
+	if n.Status().Finalized != final.Ref() {
+		t.Errorf("it has finalized %s", n.Status().Finalized)
+	}
+}
+
+func TestAPowerCutAtAnyStepOfTakingARecordLeavesTheOldRulesOrTheNew(t *testing.T) {
+	testmark.Slow(t)
+	var mu sync.Mutex
+	var cuts []*vfs.MemFS
+	cutting, disk := false, vfs.NewCrashableMem()
+	n := run(t, ruledConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if cutting && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	}))))
+	cut := func(on bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		cutting = on
+	}
+	fork := grow(t, keys.SequencerKey, "true", 3, n)
+	grow(t, keys.SequencerKey, "stolen", 3, n)
+	must(t, n.ForceCertificate(t.Context(), chain.SignCertificate(keys.Genesis.Network(), chain.Ref{Height: 99, Hash: chain.Hash{1}}, keys.FinalityKey)))
+	r := finalityChangeOf(n, fork.Ref())
+	r.Sequencers = rotationOf(n, 4, heir.SequencerKey).Sequencers
+	r = refchain.SignRecord(r, 1)
+	cut(true)
+	must(t, n.SubmitRules(t.Context(), r, true))
+	cut(false)
+	cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{}))
+	taken := 0
+	for i, fs := range cuts {
+		again := run(t, ruledConfig(fs))
+		if s := again.Status(); s.Rules == 1 {
+			taken++
+		} else if taken > 0 || s.Head.Height != 6 || i == len(cuts)-1 {
+			t.Fatalf("cut %d of %d leaves %+v", i, len(cuts), s)
+		} else {
+			must(t, again.SubmitRules(t.Context(), r, true))
+		}
+		awaitAnswer(t, again, "true3")
+		if grow(t, heir.SequencerKey, "heir", 1, again); again.Status().Certified != fork.Ref() {
+			t.Errorf("cut %d leaves %+v", i, again.Status())
+		}
+		must(t, again.Close())
+	}
+	if taken < 5 || taken == len(cuts) {
+		t.Errorf("%d of %d cuts came after the record was saved", taken, len(cuts))
+	}
+}
