@@ -79,7 +79,7 @@ func TestASpeculatedWriteIsNotAppliedAgain(t *testing.T) {
 	} {
 		s := openReal(t, Options{Inline: true}, defaultLimits)
 		c.speculate(s)
-		_, err := s.writer.tidy() // the sweep does not waste it
+		err := s.upkeep.sweep(t.Context()) // the sweep does not waste it
 		before := s.disk.ends()[valueLog]
 		must(t, errors.Join(err, resume(t, s, head), compare(t, s, head), compare(t, s, genesis)))
 		if wrote := s.disk.ends()[valueLog] - before; (wrote == 0) != c.done {

@@ -1,9 +1,46 @@
 package statedb
 
+import (
+	"cmp"
+	"sync/atomic"
+)
+
 // budget divides the store's memory, and paces the sweep so that the waiting leaves fit their share.
 type budget struct {
 	*limits
-	bytes int64
+	granted *atomic.Int64
+	grant   func(Demand) int64 // nil if the budget never changes
+}
+
+// Demand is what a state asks of memory. All are bytes.
+type Demand struct {
+	// With less than Needed some pages stay on disk, and a write takes up to three reads. More than Wanted gains nothing at the tip.
+	Needed, Wanted int64
+	Held           int64 // see Stats.HeapBytes
+	State          int64 // see Stats.LiveBytes
+}
+
+func newBudget(l *limits, o Options) budget {
+	b := budget{l, new(atomic.Int64), o.Grant}
+	b.granted.Store(int64(cmp.Or(o.MemoryBytes, defaultMemoryBytes)))
+	return b
+}
+
+func (b budget) bytes() int64 { return b.granted.Load() }
+
+// follow asks for the memory that suits a state.
+func (b budget) follow(root totals, h *heap) {
+	if b.grant == nil {
+		return
+	}
+	// This goes by the state's size alone, so that it does not depend on what was granted before.
+	withPagesStored := totals{extentBytes: root.extentBytes}
+	bytesFor := func(sweepPerLeaf int64) int64 {
+		return (b.fixedBytes(withPagesStored) + root.extentBytes/(2*sweepPerLeaf)*int64(leafBytes)) / 3 * 4
+	}
+	b.granted.Store(b.grant(Demand{
+		Needed: bytesFor(b.maxSweepPerLeaf), Wanted: bytesFor(b.minSweepPerLeaf), Held: h.bytes(), State: root.extentBytes,
+	}))
 }
 
 const (
@@ -18,7 +55,7 @@ const (
 )
 
 // treeBytes are what the sweep keeps the head's nodes and pages at.
-func (b budget) treeBytes() int64 { return b.bytes / 4 * 3 }
+func (b budget) treeBytes() int64 { return b.bytes() / 4 * 3 }
 
 // mostTreeBytes leave the sweep time to catch up, before any pages are stored.
 func (b budget) mostTreeBytes() int64 { return b.versionBytes() }
@@ -27,36 +64,36 @@ func (b budget) mostTreeBytes() int64 { return b.versionBytes() }
 func (b budget) loadedBytes() int64 { return (b.treeBytes() + b.mostTreeBytes()) / 2 }
 
 // recentBytes are for those and its recent ancestors together.
-func (b budget) recentBytes() int64 { return b.treeBytes() + b.bytes/128 }
+func (b budget) recentBytes() int64 { return b.treeBytes() + b.bytes()/128 }
 
 // versionBytes are for all versions. The rest is for their garbage, the workers and three small caches.
-func (b budget) versionBytes() int64 { return b.bytes / 16 * 13 }
+func (b budget) versionBytes() int64 { return b.bytes() / 16 * 13 }
 
-func (b budget) cachedRecords() int { return max(int(b.bytes/64)/(b.tableLeaves*leafBytes), 64) }
+func (b budget) cachedRecords() int { return max(int(b.bytes()/64)/(b.tableLeaves*leafBytes), 64) }
 
 func (b budget) siblingBytes(root totals) int {
-	return int(min(b.bytes/80, 32<<20, worthCaching(root)))
+	return int(min(b.bytes()/80, 32<<20, worthCaching(root)))
 }
 
 // worthCaching bounds the memory that only spares reads of buckets, since a small state has few.
 func worthCaching(root totals) int64 { return max(root.extentBytes/128, 256<<10) }
 
 // passWrites of a block above finality are applied at once. A full block has 4,000 writes, but a valid one may have 150,000.
-func (b budget) passWrites() int { return max(int(b.bytes/8/windowBytesPerWrite), 2*b.crowdEdits) }
+func (b budget) passWrites() int { return max(int(b.bytes()/8/windowBytesPerWrite), 2*b.crowdEdits) }
 
-func (b budget) hintBytes(root totals) int { return int(min(b.bytes/32, worthCaching(root))) }
+func (b budget) hintBytes(root totals) int { return int(min(b.bytes()/32, worthCaching(root))) }
 
 // redoBytes make a checkpoint due. A full block adds 0.45 MB, so they also bound what a restart has to replay.
-func (b budget) redoBytes() int64 { return min(max(b.bytes/32, b.minRedoBytes), 32<<20) }
+func (b budget) redoBytes() int64 { return min(max(b.bytes()/32, b.minRedoBytes), 32<<20) }
 
-func (b budget) prefetchBytes() int { return int(min(b.bytes/16, 1<<30)) }
+func (b budget) prefetchBytes() int { return int(min(b.bytes()/16, 1<<30)) }
 
 // branchBytes are for all versions while there is a branch. Beyond them it stores the pages that it changes.
-func (b budget) branchBytes() int64 { return b.bytes / 32 * 29 }
+func (b budget) branchBytes() int64 { return b.bytes() / 32 * 29 }
 
 // spareBytes are for a window.
 func (b budget) spareBytes(root totals) int64 {
-	return max(b.versionBytes()-root.memoryBytes, b.bytes/8)
+	return max(b.versionBytes()-root.memoryBytes, b.bytes()/8)
 }
 
 // spillLoadBytes of a spill's entries are in memory at a time. Their edits take as much again, and a half.
@@ -65,7 +102,7 @@ func (b budget) spillLoadBytes(root totals) int64 {
 }
 
 // lostKeys is how many keys a repair may remember while it looks for their values. Each takes up to 512 bytes.
-func (b budget) lostKeys() int64 { return b.bytes / 512 }
+func (b budget) lostKeys() int64 { return b.bytes() / 512 }
 
 // maxBucketScale times limits.bucketBytes is the largest that buckets get.
 const maxBucketScale = 4

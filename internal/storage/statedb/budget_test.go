@@ -99,3 +99,28 @@ func TestOnlyPagesLeaveMemoryAndTheirValuesAreStillReadAhead(t *testing.T) {
 		must(t, s.Close())
 	}
 }
+
+func TestAStateThatIsGrantedWhatItNeedsKeepsItsPagesInMemoryAndFollowsASmallerGrant(t *testing.T) {
+	testmark.Slow(t)
+	o, share := tinyOptions(vfs.NewMem(), 100<<10), int64(1)
+	var last Demand
+	o.Grant = func(d Demand) int64 {
+		last = d
+		return max(d.Needed/share, 100<<10)
+	}
+	s, err := open(o, smallPages)
+	must(t, err)
+	workload := refchain.New(1, refchain.Reference)
+	s.Finalize(Latest)
+	pagesStored := func() bool { return s.versions.latest().oldest[pageLog] != noAddress }
+	produceSome(t, s, &workload, 500, 100)
+	if pagesStored() || last.Needed < 300<<10 || last.Wanted <= last.Needed || last.State != s.Stats().LiveBytes {
+		t.Errorf("it asked for %+v, and has %+v", last, s.Stats())
+	}
+	share = 3
+	produceSome(t, s, &workload, 5, 100)
+	if !pagesStored() || s.Stats().MemoryBytes > last.Needed/2 {
+		t.Errorf("with a third of %+v it has %+v", last, s.Stats())
+	}
+	must(t, errors.Join(s.Scrub(t.Context()), s.Close()))
+}

@@ -140,6 +140,7 @@ func (c *checkpointer) save(v *version, pin *pin, blocks int64, afresh bool) (er
 	if err := cmp.Or(c.disk.flush(), c.restoreNames()); err != nil {
 		return err
 	}
+	c.catchUp(extentLog, valueLog, pageLog, undoLog, mirrorLog)
 	syncs := []func() error{func() error { return durable.SyncDir(c.fs, c.dir) }}
 	for _, l := range c.logs {
 		syncs = append(syncs, l.syncs()...)
@@ -168,6 +169,7 @@ func (c *checkpointer) storeTree(root *node, pin *pin, saver *treeSaver) (encode
 			encoded = saver.save(encoded, shard{n, at})
 		}
 		c.versions.movePin(pin, rest...)
+		c.catchUp(pageLog, mirrorLog)
 	}
 	return encoded
 }

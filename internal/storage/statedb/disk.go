@@ -16,21 +16,21 @@ const (
 	gapBytes     = 4096
 	maxReadBytes = 512 << 10
 
-	// So many batches of so many reads keep a disk busy. With more, threads wait in the system's
-	// queue and fight over its locks, and a read takes three times the CPU.
-	queueCount, queueReads = 2, 96
+	// There may be so many batches of so many reads at once. depth.go has how many a pass uses.
+	queueCount, queueReads = 12, 96
 )
 
 var errClosed = errors.New("the state is closed")
 
 // disk is the logs, and the ways to read them.
 type disk struct {
-	logs     [logCount]*log
-	limits   limits
-	cache    recordCache
-	rehashed rehashedCache
-	paused   *pausedReads
-	siblings siblingCache
+	logs       [logCount]*log
+	limits     limits
+	cache      recordCache
+	rehashed   rehashedCache
+	paused     *pausedReads
+	siblings   siblingCache
+	precedence *precedence
 	// direct says that the state is too large for the page cache, which would only cost CPU.
 	direct      atomic.Bool
 	queues      chan *queue // nil without asynchronous I/O; set before direct first is

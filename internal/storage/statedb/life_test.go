@@ -44,6 +44,9 @@ type life struct {
 	head   *modelBlock
 	final  uint64
 	base   chain.Ref
+	// slowSweep has each step of the sweep wait, written, for the end of a later event.
+	slowSweep bool
+	step      *sweep
 }
 
 func (w *life) grow(from *modelBlock, blocks int) *modelBlock {
@@ -79,8 +82,11 @@ func (w *life) stream() {
 	for attempt, b := range []*modelBlock{abandoned, next, abandoned}[:2+w.random.IntN(4)/3] {
 		for _, run := range streamOf(b.Diff, w.random) {
 			w.store.Speculate(uint64(attempt), run, []byte("malformed"))
-			_, err := w.store.writer.tidy()
-			must(w, err)
+			if w.slowSweep {
+				w.sweepStep()
+			} else {
+				must(w, w.store.upkeep.sweep(w.Context()))
+			}
 		}
 	}
 	if w.random.IntN(2) == 0 {
@@ -163,6 +169,17 @@ func (w *life) snapshot() {
 func (w *life) reopen() {
 	w.fs = w.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * w.random.IntN(3), RNG: seeded(w.random.Uint64())})
 	w.store = openTiny(w, w.fs, tinyMemories[w.random.IntN(len(tinyMemories))])
+	if w.step = nil; w.slowSweep {
+		w.store.upkeep.jobs = w.store.upkeep.jobs[1:]
+	}
+}
+
+func (w *life) sweepStep() {
+	var err error
+	w.step, err = w.store.writer.tidy(w.step)
+	if must(w, err); w.step != nil {
+		w.store.writer.runSweep(w.step)
+	}
 }
 
 func (w *life) powerCut() {
@@ -210,16 +227,22 @@ func (w *life) check(b *modelBlock) {
 	}
 }
 
-func TestAStoreAgreesWithAPlainModelThroughARandomLife(t *testing.T) {
+func TestAStoreAgreesWithAPlainModelThroughARandomLife(t *testing.T) { live(t, false) }
+
+func TestAStepOfTheSweepMayOutlastBlocksReorgsAndImports(t *testing.T) { live(t, true) }
+
+func live(t *testing.T, slowSweep bool) {
 	eachSeed(t, unraced(8), func(t *testing.T, seed uint64) {
-		w := &life{T: t, random: seeded(seed), fs: vfs.NewCrashableMem(), head: genesis}
+		w := &life{T: t, random: seeded(seed), fs: vfs.NewCrashableMem(), head: genesis, slowSweep: slowSweep}
 		w.reopen()
 		events := []func(){
 			w.extend, w.extend, w.extend, w.extend, w.stream, w.stream, w.stream, w.reorg, w.reorg, w.reorg, w.wrongRoot, w.powerCut, w.powerCut,
 			func() { w.finalize(w.retained().Ref.Height) }, func() { must(t, w.store.Flush()) }, w.catchUp, w.snapshot,
 		}
 		for range 40 {
-			events[w.random.IntN(len(events))]()
+			if events[w.random.IntN(len(events))](); slowSweep && w.random.IntN(3) > 0 {
+				w.sweepStep()
+			}
 			w.check(w.head)
 			w.check(w.retained())
 		}

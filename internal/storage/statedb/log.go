@@ -36,7 +36,7 @@ var suffixes = [logCount]string{".extents", ".values", ".pages", ".history", ".m
 
 const (
 	appendBufferBytes                 = 64 << 10
-	writebackBytes, maxWritebackBytes = 2 << 20, 16 << 20
+	writebackBytes, maxWritebackBytes = 1 << 20, 16 << 20
 	// A log has about filesPerLog files, so that all can stay open at any size of state.
 	filesPerLog  = 64
 	maxFileBytes = 4 << 30
@@ -107,6 +107,7 @@ type log struct {
 
 	segments atomic.Pointer[[]*segment]
 	end      atomic.Uint64
+	failed   atomic.Bool // a flush has
 
 	mu      sync.Mutex
 	active  *segment
@@ -324,37 +325,56 @@ func (l *log) write(data []byte) {
 	}
 	// A block's own writes can wait for upkeep, or they would be ahead of its fsync on the disk.
 	if s.end.Add(uint64(len(data)))-l.started >= maxWritebackBytes {
-		l.writeBack()
+		l.hurryWriteback()
 	}
 }
 
-// catchUp begins to write back what has gathered.
-func (l *log) catchUp() {
+// catchUp has the system write what has gathered in some logs, a little at a time and between blocks. Without this
+// a checkpoint would sync a great deal at once, and hold up the blocks.
+func (d *disk) catchUp(kinds ...int) {
+	for _, kind := range kinds {
+		for d.logs[kind].writeBackSome(d.precedence.yield()) {
+		}
+	}
+}
+
+// writeBackSome says whether there was any. It waits on a file of its own, since a failure is reported only once
+// to each, and the next sync must hear of it.
+func (l *log) writeBackSome(wait bool) bool {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.err == nil && l.active != nil {
-		l.writeBack()
+	s, offset, size := l.nextWriteback(writebackBytes)
+	l.mu.Unlock()
+	if size == 0 {
+		return false
 	}
+	if file, err := l.fs.Open(s.name); err == nil {
+		defer file.Close()
+		writeBack(file.Fd(), offset, size, wait)
+	}
+	return true
 }
 
-// writeBack has the system begin to write some more bytes. Without this a checkpoint would sync gigabytes at once,
-// and hold up the saving of blocks. Even beginning waits on a busy disk, which a block does only if that is far behind.
-func (l *log) writeBack() {
-	s := l.active
-	size := (s.end.Load() - l.started) &^ (writebackBytes - 1)
-	switch {
-	case size == 0 || s.writer != nil || s.file.Fd() == vfs.InvalidFd:
-		return
-	case size >= maxWritebackBytes:
-		s.writingBack.Lock()
-	case !s.writingBack.TryLock():
+// nextWriteback takes up to so many of the bytes that are only in the page cache.
+func (l *log) nextWriteback(most uint64) (s *segment, offset, size int64) {
+	if s = l.active; l.err != nil || s == nil || s.writer != nil || s.file.Fd() == vfs.InvalidFd {
+		return nil, 0, 0
+	}
+	offset, size = int64(l.started-s.start), int64(min(s.end.Load()-l.started, most)&^(writebackBytes-1))
+	l.started += uint64(size)
+	return s, offset, size
+}
+
+// hurryWriteback is for when upkeep is far behind. Even beginning waits on a busy disk, so another goroutine does.
+func (l *log) hurryWriteback() {
+	s, offset, size := l.nextWriteback(noAddress)
+	if size == 0 {
 		return
 	}
-	fd, offset := s.file.Fd(), l.started-s.start
-	l.started += size
+	s.writingBack.Lock()
+	fd := s.file.Fd()
 	go func() {
 		defer s.writingBack.Unlock()
-		startWriteback(fd, int64(offset), int64(size))
+		writeBack(fd, offset, size, false)
 	}()
 }
 
@@ -362,6 +382,7 @@ func (l *log) flush() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.writeBuffer()
+	l.failed.Store(l.err != nil)
 	return l.err
 }
 

@@ -23,6 +23,7 @@ type pass struct {
 	// Extents and stored nodes below these addresses are written again.
 	extentFloor, pageFloor         uint64
 	prefetched                     *prefetched // may be nil
+	swept                          *sweep      // whose pages are put in the tree; may be nil
 	storeCopies                    bool        // changed pages leave memory
 	patches                        bool        // changed pages are not copied
 	bucketBytes                    int         // of the pages that are rewritten; zero is the least
@@ -32,6 +33,8 @@ type pass struct {
 
 	// What it has done.
 	addedLeaves, overflowBytes, copiedBytes atomic.Int64
+	times                                   taskTimes
+	rewrote                                 atomic.Bool
 
 	replaced reverseDiff // each task fills in its share of the leaves and hints
 	mu       sync.Mutex
@@ -56,7 +59,21 @@ type digest struct {
 func (p *pass) run(n *node, at proof.Prefix, edits []edit) (result outcome, err error) {
 	p.visit(n, at, edits, func(_ *worker, o outcome) { result = o })
 	p.workers.wait()
-	return result, cmp.Or(p.flush(), p.err)
+	return result, cmp.Or(p.flushFor(result.node), p.err)
+}
+
+// flushFor makes readable all that a new tree points to. It leaves the other logs alone, where upkeep may be waiting for the disk.
+func (p *pass) flushFor(n *node) error {
+	stores := n == nil || n.oldest[pageLog] != noAddress
+	needed := [logCount]bool{extentLog: p.rewrote.Load(), valueLog: true, pageLog: stores, undoLog: true, mirrorLog: stores}
+	for i, l := range p.logs {
+		if needed[i] || l.failed.Load() {
+			if err := l.flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // recordUndo is called before a pass of so many edits, and sortedUndo after it.

@@ -61,6 +61,7 @@ type newGroup struct {
 func (r *rewriter) rewrite(p *pass, s *step, extent []byte) (*node, error) {
 	n, at, edits := s.node, s.at, s.edits
 	r.pass, r.limits, r.in = p, p.limits, s.in
+	p.rewrote.Store(true)
 	r.limits.bucketBytes = cmp.Or(p.bucketBytes, r.limits.bucketBytes)
 	r.circuit.reset()
 	r.space.reset()

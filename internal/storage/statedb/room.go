@@ -38,6 +38,7 @@ func (s *Store) reclaimExtents() error {
 	defer s.checkpointer.mu.Unlock()
 	w, extents, listed := s.writer, s.disk.logs[extentLog], s.checkpointer.last.Load().listed[extentLog]
 	return w.locked(func(*version, uint64) error {
+		w.reclaims++
 		needed := map[*segment]bool{}
 		var mark func(n *node, depth uint8) error
 		mark = func(n *node, depth uint8) error {

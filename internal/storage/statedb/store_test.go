@@ -188,7 +188,7 @@ func TestABitThatFlipsInMemoryIsNotSweptIntoTheRoot(t *testing.T) {
 		v := s.versions.latest()
 		v.root.child[side].hash[0] ^= 1
 		v.SweepDebt = tiny.minSweepBytes
-		if _, err := s.writer.tidy(); errors.Is(err, ErrCorrupt) {
+		if err := s.upkeep.sweep(t.Context()); errors.Is(err, ErrCorrupt) {
 			noticed++
 		} else if root := s.versions.latest().root.hash; err != nil || root != head.Root {
 			t.Errorf("the root has gone from %s to %s: %v", head.Root, root, err)

@@ -116,13 +116,16 @@ func (s *summaries) summarize(ctx context.Context, span summary) error {
 }
 
 func (d *disk) mergeTables(ctx context.Context, tables []table) (table, error) {
-	w := tableWriter{disk: d}
+	w, merged := tableWriter{disk: d}, 0
 	for l, err := range d.merge(tables, 0, math.MaxUint64) {
 		if err == nil {
 			err = ctx.Err()
 		}
 		if err != nil {
 			return table{}, err
+		}
+		if merged++; merged%(writebackBytes/leafBytes) == 1 {
+			d.catchUp(undoLog)
 		}
 		w.add(0, l)
 	}

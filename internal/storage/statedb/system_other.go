@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func startWriteback(uintptr, int64, int64) {}
+func writeBack(uintptr, int64, int64, bool) {}
 
 func bypassCache(vfs.File) (sectorBytes int) { return 0 }
 

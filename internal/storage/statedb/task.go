@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/prefetch"
@@ -32,7 +33,8 @@ type worker struct {
 	patched []leaf
 	space   arena
 
-	extentBytes int64 // among the wants
+	extentBytes int64         // among the wants
+	reading     time.Duration // that they took
 	rewriter    rewriter
 }
 
@@ -41,6 +43,7 @@ type step struct {
 	action  action
 	node    *node // the old one, in memory unless it is kept; and then the new one
 	old     *node // as the tree had it
+	swept   *node // the new one, if the sweep has written it beside the lock
 	page    page  // the new one, if it has only got more leaves
 	at      proof.Prefix
 	edits   []edit
@@ -91,6 +94,9 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	w.space.reset()
 	w.entries, w.extentBytes = w.entries[:0], 0
 	defer w.letGo()
+	if len(edits) > 0 && p.direct.Load() {
+		defer func(began time.Time) { p.times.add(w.reading, time.Since(began)) }(time.Now())
+	}
 	w.nodes, w.passing, w.stores = p.trees, p.aside(), false
 	w.nodes.stock, w.passing.scratch = new(stock), &w.space
 	w.warm(n, at.Len, edits)
@@ -228,7 +234,11 @@ func (w *worker) planPage(s *step) {
 	}
 	s.action = addLeaves
 	if s.node.oldest[extentLog] < p.extentFloor {
-		s.action = rewritePage
+		if s.action = rewritePage; p.swept != nil {
+			if s.swept = p.swept.rebased(s, p.height); s.swept != nil {
+				return
+			}
+		}
 	} else if p.limits.overflows(pg.waiting(), s.edits) {
 		s.action = rewritePage
 		p.overflowBytes.Add(s.node.extentBytes)
@@ -317,7 +327,9 @@ func (p *pass) bytesOf(e *edit) []byte { return p.sources[e.source][e.offset:][:
 
 // readBuckets also finds the touched groups, and hashes their entries.
 func (w *worker) readBuckets() (err error) {
-	if err := w.pass.readAll(extentLog, w.wants, &w.space); err != nil {
+	began := time.Now()
+	err = w.pass.readAll(extentLog, w.wants, &w.space)
+	if w.reading = time.Since(began); err != nil {
 		return err
 	}
 	for i := range w.buckets {
@@ -388,7 +400,10 @@ func (w *worker) build() (err error) {
 			if s.extent > 0 {
 				extent = w.wants[s.extent-1].data
 			}
-			if b.node, err = w.rewriter.rewrite(w.pass, s, extent); err != nil {
+			if b.node = s.swept; b.node == nil {
+				b.node, err = w.rewriter.rewrite(w.pass, s, extent)
+			}
+			if err != nil {
 				return err
 			}
 			b.first = w.given(&b.node.hash, b.node.keys)

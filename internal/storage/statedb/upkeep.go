@@ -22,6 +22,7 @@ type upkeep struct {
 	store  *Store
 	inline bool
 
+	jobs    []func(context.Context) error
 	wake    []chan struct{}
 	delay   *time.Timer // nil if it is inline
 	cancel  context.CancelFunc
@@ -30,16 +31,13 @@ type upkeep struct {
 	reclaimedAt atomic.Uint64 // the end of the extent log at the last reclaimExtents
 }
 
-func (u *upkeep) jobs() []func(context.Context) error {
-	return []func(context.Context) error{u.sweep, u.summarize, u.checkpoint}
-}
-
 func (u *upkeep) start() {
+	u.jobs = []func(context.Context) error{u.sweep, u.summarize, u.checkpoint, u.writeBack}
 	var ctx context.Context
 	if ctx, u.cancel = context.WithCancel(context.Background()); u.inline {
 		return
 	}
-	for _, job := range u.jobs() {
+	for _, job := range u.jobs {
 		wake := make(chan struct{}, 1)
 		u.wake = append(u.wake, wake)
 		u.running.Go(func() { repeat(ctx, u, wake, job) })
@@ -121,12 +119,15 @@ func (u *upkeep) headMoved(window bool) error {
 	if window {
 		return nil
 	}
+	if !u.inline {
+		u.store.writer.awaitSweep()
+	}
 	// What is swept in a block that has been begun is lost with it, so a chain that streams is swept at once.
 	if late := u.store.writer.tidiedDraft.Swap(false); !u.inline && (u.delay.Reset(upkeepDelay) || late) {
 		u.wakeAll()
 	}
 	if u.inline {
-		for _, job := range u.jobs() {
+		for _, job := range u.jobs {
 			if err := u.store.versions.note(job(context.Background())); err != nil && !errors.Is(err, ErrCorrupt) {
 				return err
 			}
@@ -161,15 +162,19 @@ func (u *upkeep) wakeAll() {
 	}
 }
 
-func (u *upkeep) sweep(ctx context.Context) (err error) {
-	for more := true; more && err == nil && ctx.Err() == nil; {
-		u.store.writer.lookAhead()
-		more, err = u.store.writer.tidy()
-		for _, l := range u.store.disk.logs {
-			l.catchUp()
-		}
+func (u *upkeep) sweep(ctx context.Context) error {
+	w := u.store.writer
+	s, err := w.tidy(nil)
+	for ; s != nil && ctx.Err() == nil; s, err = w.tidy(s) {
+		w.runSweep(s)
 	}
+	w.endSweep(s)
 	return err
+}
+
+func (u *upkeep) writeBack(context.Context) error {
+	u.store.disk.catchUp(extentLog, valueLog, pageLog, undoLog, mirrorLog)
+	return nil
 }
 
 func (u *upkeep) summarize(ctx context.Context) error {

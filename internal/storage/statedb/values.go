@@ -141,6 +141,7 @@ func (p *prefetchPlan) collectStored(d *disk) {
 			p.roomBytes += int(s.waiting) * (usualEntryBytes + prefetchOverheadBytes)
 		}
 		space.reset()
+		d.precedence.yield()
 		t := d.aside().preload(nodes, &space)
 		t.scratch, p.stored = &space, p.stored[len(batch):]
 		for _, s := range batch {
@@ -179,7 +180,7 @@ func (d *disk) prefetch(places []uint64, end uint64, size int, extentFloor uint6
 		for _, place := range batch {
 			wants = append(wants, want{at: end - place>>sizeBits, size: int(place & (1<<sizeBits - 1))})
 		}
-		if d.readAll(valueLog, wants, &space) != nil {
+		if d.precedence.yield(); d.readAll(valueLog, wants, &space) != nil {
 			break
 		}
 		for _, w := range wants {

@@ -187,6 +187,15 @@ func (vs *versions) pin(v *version) *pin {
 	return p
 }
 
+// retainFiles pins those of a version, and not its tree.
+func (vs *versions) retainFiles(v *version) *pin {
+	vs.mu.Lock()
+	defer vs.mu.Unlock()
+	p := vs.pin(v)
+	p.roots = nil
+	return p
+}
+
 // movePin has a pin keep parts of its tree, or one that was derived from it.
 func (vs *versions) movePin(p *pin, roots ...*node) {
 	vs.mu.Lock()

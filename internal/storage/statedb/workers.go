@@ -1,14 +1,20 @@
 package statedb
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/tessel-network/tessel/internal/util/hugepages"
+)
 
 // workers run jobs in about the order in which they were given. Each has the scratch memory of a task. One is the
 // caller itself, and the others are goroutines that last as long as there are jobs, since waking a thread takes as
-// long as a few writes. Only the holder of the store's lock on changes uses it.
+// long as a few writes. One goroutine at a time uses it.
 type workers struct {
 	own     *worker
 	idle    chan *worker
 	count   int
+	most    int  // of those are used; zero means all
+	huge    bool // see useHugePages
 	jobs    chan func(*worker)
 	running sync.WaitGroup
 
@@ -33,16 +39,43 @@ func (ws *workers) resize(count int) {
 	}
 }
 
+// readSpaceBytes hold the buckets of a usual task.
+const readSpaceBytes = 1 << 20
+
+// useHugePages gives as many workers as fit some memory huge pages to read into, once. The system pins
+// a read's memory, and hands it to the disk, a page at a time. It is called while all are idle.
+func (ws *workers) useHugePages(bytes int64) {
+	count := min(ws.count, queueCount, int(bytes/readSpaceBytes))
+	if ws.huge || count < minReaders {
+		return
+	}
+	ws.huge = true
+	space := hugepages.Make(count * readSpaceBytes)
+	give := func(w *worker) {
+		if len(space) > 0 {
+			w.space, space = arena{block: space[:readSpaceBytes]}, space[readSpaceBytes:]
+		}
+	}
+	give(ws.own)
+	for range ws.count - 1 {
+		w := <-ws.idle
+		give(w)
+		ws.idle <- w
+	}
+}
+
 // start queues a job. With only one worker, or if alone is set, it runs the job at once.
 func (ws *workers) start(alone bool, job func(*worker)) {
-	if alone || ws.count == 1 {
+	if alone || ws.count == 1 || ws.most == 1 {
 		job(ws.own)
 		return
 	}
 	if len(ws.jobs) == cap(ws.jobs) {
 		ws.runNext(ws.own)
 	}
-	ws.jobs <- job
+	if ws.jobs <- job; ws.most > 0 && ws.count-len(ws.idle) >= ws.most {
+		return
+	}
 	select {
 	case w := <-ws.idle:
 		ws.running.Go(func() {

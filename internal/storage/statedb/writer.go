@@ -28,13 +28,17 @@ type writer struct {
 	onBranch       func() error            // likewise, after a branch has moved
 	freeBytes      atomic.Int64            // of the disk, when it was last measured
 	prefetched     atomic.Pointer[prefetched]
-	tidiedDraft    atomic.Bool  // upkeep has come after the next block had been begun
-	workedBytes    atomic.Int64 // see Store.Work
-	growthBytes    atomic.Int64 // of the extents, for each block of the last Apply
+	sweeping       atomic.Pointer[sweep] // the step that is under way beside the lock
+	sweepers       *workers              // only that step uses them
+	tidiedDraft    atomic.Bool           // upkeep has come after the next block had been begun
+	workedBytes    atomic.Int64          // see Store.Work
+	growthBytes    atomic.Int64          // of the extents, for each block of the last Apply
 
 	mu          sync.Mutex
 	workers     *workers
+	readers     int          // see depth.go
 	speculation *speculation // may be nil
+	reclaims    uint64       // counts reclaimExtents, which may remove what a step of the sweep has written
 	awaited     []*awaitedLoss
 }
 
@@ -89,19 +93,22 @@ const workerBytes = 16 << 20
 
 // suit chooses how to read a state of some size. Without batches, workers mostly wait for the disk, so there are more than cores.
 func (w *writer) suit(root totals) {
+	w.budget.follow(root, w.heap)
 	direct, count := w.pageCacheBytes > 0 && root.extentBytes > 2*w.pageCacheBytes, w.cores
 	if direct {
 		w.openQueues()
 	}
 	if direct && count > 1 {
-		if count = max(count, 2*queueCount); w.queues == nil {
+		if count = max(count, minReaders+1); w.queues == nil {
 			count = 3 * w.cores
 		}
 	}
 	w.siblings.resize(w.budget.siblingBytes(root))
 	w.direct.Store(direct)
 	w.logs[extentLog].uncached.Store(direct)
-	w.workers.resize(min(count, 2+int(w.budget.bytes/workerBytes)))
+	if w.workers.resize(min(count, 2+int(w.budget.bytes()/workerBytes))); direct && w.queues != nil {
+		w.workers.useHugePages(w.budget.bytes() / 32)
+	}
 }
 
 // newPass begins a pass over a version, whose edits are of blocks up to a height.
@@ -111,9 +118,6 @@ func (w *writer) newPass(v *version, height uint64, sources [][]byte) *pass {
 		bucketBytes: w.budget.bucketLimit(v.totals), patches: v.isBranch, storeCopies: v.isBranch && w.heap.liveBytes.Load() > w.budget.branchBytes(),
 	}
 }
-
-// sweepStep is the most that is swept at a time between blocks. One that arrives meanwhile waits a few milliseconds.
-func (l *limits) sweepStep() int64 { return 4 * l.minSweepBytes }
 
 // roots lists the trees that are published, pinned or the speculation's.
 func (w *writer) roots() []*node {
@@ -148,7 +152,7 @@ func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*v
 	p.keepRedo = int64(len(edits)*writeBytes)+sweepBytes/int64(w.limits.bucketBytes)*int64(2*tileBytes) < 2*w.budget.redoBytes() &&
 		(!v.isBranch || v.redo.bytes()-v.forkRedo < 4*w.budget.redoBytes())
 	end := w.logs[extentLog].end.Load()
-	o, err := p.run(v.root, proof.Prefix{}, edits)
+	o, err := w.runAtDepth(p, v.root, edits)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -159,6 +163,15 @@ func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*v
 	return next, o.digests, err
 }
 
+// runAtDepth runs a pass with as many workers as suit the disk, if that sets the pace.
+func (w *writer) runAtDepth(p *pass, root *node, edits []edit) (outcome, error) {
+	if w.direct.Load() && w.queues != nil {
+		w.workers.most = w.readers
+		defer func() { w.workers.most, w.readers = 0, p.times.readers(w.readers, min(w.workers.count, queueCount)) }()
+	}
+	return p.run(root, proof.Prefix{}, edits)
+}
+
 // conclude returns the version that a pass has made, within the budget.
 func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*version, error) {
 	if limit := w.budget.mostTreeBytes(); root.memoryBytes > limit {
@@ -166,7 +179,7 @@ func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*v
 			root = w.shrink(root, 0, limit-limit/50)
 		}
 	}
-	if err := w.flush(); err != nil {
+	if err := p.flushFor(root); err != nil {
 		return nil, err
 	}
 	next := v.withRoot(root)
@@ -183,11 +196,14 @@ func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*v
 // growStep of stored pages are loaded between two blocks, when there is room for them again, and as many are made of patches.
 const growStep = 4 << 20
 
+// mostLoadedAtOnce is taken before the budget is asked for again, since other nodes on the machine may be loading too.
+const mostLoadedAtOnce = 512 << 20
+
 // loaded returns a version with up to so much more of its tree in memory, as far as the budget goes.
 // Inner nodes come first. Loading in parallel goes by a high estimate of what will fit, so it is repeated.
 func (w *writer) loaded(v *version, bytes int64) (*version, error) {
-	goal := v.memoryBytes + min(w.budget.loadedBytes()-v.memoryBytes, bytes)
-	for {
+	for start := v.memoryBytes; ; w.budget.follow(v.totals, w.heap) {
+		goal := min(start+min(w.budget.loadedBytes()-start, bytes), v.memoryBytes+mostLoadedAtOnce)
 		g := growth{innerOnly: v.innerStored && w.limits.indexBytes(v.totals) > w.budget.loadedBytes(), parallel: w.cores > 1 && bytes > growStep}
 		root, err := w.grow(v.root, 0, goal-v.memoryBytes, g)
 		if root == v.root {
@@ -219,9 +235,10 @@ func (w *writer) opened(v *version) (*version, error) {
 	return v, cmp.Or(loadErr, err)
 }
 
-// tidy does a step of the sweep between two blocks, and says whether more is due. If the next block
-// has been begun it works on that, as the head will not be built on.
-func (w *writer) tidy() (more bool, err error) {
+// tidy is upkeep's turn at the lock. It puts a step of the sweep in the tree, unless that is nil, and plans the next if one is due.
+// If the next block has been begun it works on that, as the head will not be built on.
+func (w *writer) tidy(done *sweep) (next *sweep, err error) {
+	defer w.endSweep(done)
 	err = w.locked(func(head *version, final uint64) (err error) {
 		v := head
 		if w.speculation != nil {
@@ -238,29 +255,23 @@ func (w *writer) tidy() (more bool, err error) {
 			v = v.withRoot(w.unpatchSome(v.root, 0, new(int64(growStep))))
 			v.copiedBytes += growStep
 		}
-		if v.SweepDebt >= w.limits.minSweepBytes {
-			height := head.Block.Height
-			if w.speculation != nil {
-				height++
-			}
-			root, p := v.root.hash, w.newPass(v, height, nil)
-			p.keepSplits = head.oldestGiven(final) < height
-			if v, _, err = w.derive(v, p, nil, min(v.SweepDebt, w.limits.sweepStep())); err != nil {
-				return err
-			}
-			if v.root.hash != root { // a hash has changed in memory, and those above it now fit it
-				return wrongHash(proof.Prefix{})
-			}
+		height := head.Block.Height
+		if w.speculation != nil {
+			height++
 		}
-		if more = v.SweepDebt >= w.limits.minSweepBytes; w.speculation != nil {
+		if v, err = w.withSweep(v, done, height, head.oldestGiven(final) < height); err != nil {
+			return err
+		}
+		if w.speculation != nil {
 			w.speculation.next = v
 		} else if v != head {
 			w.publish(v, final, false)
 		}
 		w.collect(true, v.root)
+		next = w.planSweep(v)
 		return nil
 	})
-	return more, err
+	return next, err
 }
 
 // rewriteExposedPages stores again those of the head's stored nodes that may have only one sound copy.
@@ -287,21 +298,6 @@ func (w *writer) rewriteExposedPages() (err error) {
 		})
 	}
 	return err
-}
-
-// prefetchShare of the state has its waiting values read at a time. That takes so many reads for each pass, and a block may be several.
-const prefetchShare = 48
-
-// lookAhead reads the values that the next steps of the sweep will need. It holds no lock.
-func (w *writer) lookAhead() {
-	v, pin := w.versions.retainHead()
-	defer w.versions.release(pin)
-	oldest, soon := v.oldest[extentLog], min(v.SweepDebt, 8*w.limits.sweepStep())
-	if p := w.prefetched.Load(); soon >= w.limits.minSweepBytes && oldest != noAddress && (p == nil || p.extentFloor < oldest+uint64(soon)) {
-		read := w.planPrefetch(v.root, oldest+uint64(soon), v.extentBytes/prefetchShare, w.budget.prefetchBytes())
-		w.versions.movePin(pin) // the head would copy many pages meanwhile
-		w.prefetched.Store(read())
-	}
 }
 
 // rewound returns a version as a view of it sees it.
@@ -339,16 +335,4 @@ func (w *writer) rewound(v *version, to *View) (_ *version, err error) {
 		v.History = noHistory(v.Block.Height)
 	}
 	return v, nil
-}
-
-// overdue is what a pass of some writes must sweep itself, because there has been no time between blocks. That
-// is about twice what it can make due, so the debt that a large window leaves does not hold up the next block.
-//
-// What a branch sweeps stays on disk for the head's sake, so it stops once it has taken half of the room.
-func (w *writer) overdue(v *version, writes int) int64 {
-	if v.isBranch && w.logs[extentLog].diskBytes()-v.forkExtentBytes > w.freeBytes.Load() {
-		return 0
-	}
-	late := max(v.SweepDebt-8*w.limits.sweepStep()-v.root.extentBytes/128, 0)
-	return min(late, max(2*int64(writes)*w.limits.maxSweepPerLeaf, late/64))
 }

@@ -5,3 +5,5 @@ package hugepages
 const supported = false
 
 func advise([]byte) {}
+
+func release([]byte) {}

@@ -4,7 +4,10 @@
 // small pages each visit also waits for its address to be translated.
 package hugepages
 
-import "runtime"
+import (
+	"runtime"
+	"unsafe"
+)
 
 // pieceBytes is small because Go zeroes, and so makes resident, the whole of a
 // piece if any part of it has been used before.
@@ -20,6 +23,17 @@ func Prefer(bytes int) {
 		advise(held[len(held)-1])
 	}
 	runtime.GC()
+}
+
+// Make returns memory that is all on huge pages, if the system will. Up to two more are reserved.
+func Make(bytes int) []byte {
+	const page = 2 << 20
+	whole := (bytes + page - 1) &^ (page - 1)
+	b := make([]byte, whole+page)
+	b = b[-uintptr(unsafe.Pointer(&b[0]))&(page-1):][:whole]
+	release(b) // the small pages that Go may have used there before
+	advise(b)
+	return b[:bytes:bytes]
 }
 
 // Advise asks for huge pages under a large allocation that has not been touched yet.

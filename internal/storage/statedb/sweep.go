@@ -1,0 +1,237 @@
+package statedb
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/tessel-network/tessel/proof"
+)
+
+// sweep is one step of the sweep, which is read, merged and written without the lock on changes. The lock is needed only to
+// plan it, and to put its pages in the tree. A page that has got more leaves meanwhile keeps those. One for which
+// that will not do is rewritten under the lock, and its first copy is garbage.
+type sweep struct {
+	pass     *pass // its trees are aside
+	pin      *pin  // keeps only files
+	reclaims uint64
+	bytes    int64
+	pages    []sweptPage // in path order
+	ended    chan struct{}
+}
+
+type sweptPage struct {
+	at        proof.Prefix
+	old, next *node // next is nil unless it has been written
+}
+
+// sweepStep is the most that is swept between two turns at the lock, which may come only once a block.
+func (l *limits) sweepStep() int64 { return 32 * l.minSweepBytes }
+
+// planSweep is called with the lock. It returns nil if nothing is due.
+func (w *writer) planSweep(v *version) *sweep {
+	oldest, due := v.oldest[extentLog], min(v.SweepDebt, w.limits.sweepStep())
+	if due < w.limits.minSweepBytes || oldest == noAddress {
+		return nil
+	}
+	s := &sweep{pass: w.newPass(v, v.Block.Height, nil), pin: w.versions.retainFiles(v), reclaims: w.reclaims, bytes: due, ended: make(chan struct{})}
+	s.pass.trees, s.pass.workers, s.pass.extentFloor = w.aside(), nil, oldest+uint64(due)
+	s.collect(v.root, proof.Prefix{})
+	w.sweeping.Store(s)
+	return s
+}
+
+// collect copies the pages that are due, so that the step keeps no tree in memory.
+func (s *sweep) collect(n *node, at proof.Prefix) {
+	switch {
+	case n.oldest[extentLog] >= s.pass.extentFloor || n.stored:
+	case n.isInner():
+		s.collect(n.child[0], at.Child(0))
+		s.collect(n.child[1], at.Child(1))
+	case n.isPatch():
+		s.collect(s.pass.unpatch(n, at.Len), at)
+	case !isMarked(at) || !s.pass.limits.maySplit(n):
+		s.pages = append(s.pages, sweptPage{at: at, old: &node{data: slices.Clone(n.data), totals: n.totals, hash: n.hash}})
+	}
+}
+
+func (l *limits) maySplit(n *node) bool {
+	size, waiting := int(n.extentBytes), page(n.data).waiting()
+	for i := range waiting {
+		size += waiting[i].size() + indexedBytes
+	}
+	return size > l.extentBytes
+}
+
+// runSweep holds no lock, and is called by one goroutine at a time. It passes over errors, which are then met under the lock.
+func (w *writer) runSweep(s *sweep) {
+	p := s.pass
+	p.prefetched = w.readValuesAhead(p.extentFloor)
+	var tasks [][]sweptPage
+	for rest := s.pages; len(rest) > 0; {
+		n := 0
+		for size := int64(0); n < len(rest) && size < p.limits.taskBytes; n++ {
+			size += rest[n].old.extentBytes
+		}
+		tasks, rest = append(tasks, rest[:n]), rest[n:]
+	}
+	w.sweepers.resize(min((w.cores+1)/2, 1+int(w.budget.bytes()/(4*workerBytes))))
+	w.sweepers.most = 1 + int(3*s.bytes/w.limits.sweepStep()) // one is the cheapest, and keeps up with the tip
+	w.sweepers.each(len(tasks), func(own *worker, i int) { own.sweepPages(p, tasks[i]) })
+	if p.logs[extentLog].flush() != nil {
+		s.pages = nil
+	}
+}
+
+func (w *worker) sweepPages(p *pass, pages []sweptPage) {
+	defer w.letGo()
+	w.space.reset()
+	for i := range pages {
+		w.wants = append(w.wants, page(pages[i].old.data).wantExtent())
+	}
+	if p.precedence.yield(); p.readAll(extentLog, w.wants, &w.space) != nil {
+		return
+	}
+	for i := range pages {
+		each := &pages[i]
+		p.precedence.yield()
+		if next, err := w.rewriter.rewrite(p, &step{node: each.old, at: each.at, in: &p.trees}, w.wants[i].data); err == nil && !splitsAtMark(next, each.at) {
+			each.next = next
+		}
+	}
+}
+
+// splitsAtMark is true of a page that history must have a table of. That can be logged only under the lock; see splits.go.
+func splitsAtMark(n *node, at proof.Prefix) bool {
+	return n.isInner() && (isMarked(at) || splitsAtMark(n.child[0], at.Child(0)) || splitsAtMark(n.child[1], at.Child(1)))
+}
+
+// endSweep is called once a step is in the tree, or has been given up. It may be nil.
+func (w *writer) endSweep(s *sweep) {
+	if s != nil {
+		w.sweeping.CompareAndSwap(s, nil)
+		w.versions.release(s.pin)
+		close(s.ended)
+	}
+}
+
+// awaitSweep is called without the lock. It leaves the disk to the sweep while that is late.
+func (w *writer) awaitSweep() {
+	if s := w.sweeping.Load(); s != nil && w.late(w.tip()) > 0 {
+		<-s.ended
+	}
+}
+
+// late is how much more is due than may wait.
+func (w *writer) late(v *version) int64 {
+	return max(v.SweepDebt-w.limits.sweepStep()-v.extentBytes/128, 0)
+}
+
+// overdue is what a pass of some writes must sweep itself, because there has been no time between blocks. That
+// is about twice what it can make due, so the debt that a large window leaves does not hold up the next block.
+//
+// What a branch sweeps stays on disk for the head's sake, so it stops once it has taken half of the room.
+func (w *writer) overdue(v *version, writes int) int64 {
+	if v.isBranch && w.logs[extentLog].diskBytes()-v.forkExtentBytes > w.freeBytes.Load() {
+		return 0
+	}
+	if !v.isBranch && w.sweeping.Load() != nil && !w.inline { // the same pages would be written twice; see awaitSweep
+		return 0
+	}
+	late := w.late(v)
+	return min(late, max(2*int64(writes)*w.limits.maxSweepPerLeaf, late/64))
+}
+
+// withSweep puts a step's pages in a version, whose writes are of blocks up to a height.
+func (w *writer) withSweep(v *version, s *sweep, height uint64, keepSplits bool) (*version, error) {
+	oldest := v.oldest[extentLog]
+	if s == nil || s.reclaims != w.reclaims || s.pass.extentFloor <= oldest {
+		return v, nil
+	}
+	p := w.newPass(v, height, nil)
+	p.keepSplits, p.swept = keepSplits, s
+	next, _, err := w.derive(v, p, nil, min(int64(s.pass.extentFloor-oldest), w.limits.sweepStep()))
+	if err == nil && next.root.hash != v.root.hash { // a hash has changed in memory, and those above it now fit it
+		err = wrongHash(proof.Prefix{})
+	}
+	return next, err
+}
+
+// rebased returns what a page becomes, or nil if it has to be rewritten now.
+func (s *sweep) rebased(of *step, height uint64) *node {
+	i, found := slices.BinarySearchFunc(s.pages, of.at.Bits, func(p sweptPage, bits uint64) int { return cmp.Compare(p.at.Bits, bits) })
+	if !found || s.pages[i].at != of.at || s.pages[i].next == nil {
+		return nil
+	}
+	next, now := s.pages[i].next, page(of.node.data)
+	since, ok := now.leavesSince(s.pages[i].old.data)
+	switch {
+	case ok && len(since) == 0 && next.hash == of.node.hash:
+		return of.in.adopted(next, of.at.Len, height)
+	case !ok || len(since) == 0 || next.isInner():
+		return nil
+	}
+	n := of.in.newPageNode(next.data, since)
+	to := page(n.data)
+	to.setHeight(height)
+	for i := range since {
+		from, _ := tileAlong(now.buckets(), of.at.Bits, since[i].path.bits())
+		into, _ := tileAlong(to.buckets(), of.at.Bits, since[i].path.bits())
+		was, is := &now.buckets()[from], &to.buckets()[into]
+		if was.depth != is.depth {
+			return nil
+		}
+		is.hash, is.keys = was.hash, was.keys
+	}
+	n.hash, n.keys = of.node.hash, of.node.keys
+	return n
+}
+
+// leavesSince reports whether a page is an older one with more leaves over it, and lists those.
+func (p page) leavesSince(old page) (since []leaf, ok bool) {
+	sums := func(p page) []byte { return p[pageHeaderBytes+p.bucketCount()*tileBytes : p.fixedBytes()] }
+	if p.extent() != old.extent() || !bytes.Equal(sums(p), sums(old)) {
+		return nil, false
+	}
+	merged := old.waiting()
+	for _, l := range p.waiting() {
+		known := len(merged) > 0 && merged[0].path == l.path
+		if !known || merged[0] != l {
+			since = append(since, l)
+		}
+		if known {
+			merged = merged[1:]
+		}
+	}
+	return since, len(merged) == 0 // or else a reorg has gone back to before some of them
+}
+
+// adopted copies a subtree into the heap.
+func (t trees) adopted(from *node, depth uint8, height uint64) (n *node) {
+	if from.isInner() {
+		n = t.newInner(t.adopted(from.child[0], depth+1, height), t.adopted(from.child[1], depth+1, height), depth)
+	} else {
+		n = t.newPageNode(from.data, nil)
+		page(n.data).setHeight(height)
+	}
+	n.hash, n.keys = from.hash, from.keys
+	return n
+}
+
+// prefetchShare of the state has its waiting values read at a time. That takes so many reads for each pass, and a block may be several.
+const prefetchShare = 48
+
+// readValuesAhead returns the waiting values of the extents below an address, and of the next few steps. It holds no lock.
+func (w *writer) readValuesAhead(extentFloor uint64) *prefetched {
+	if p := w.prefetched.Load(); p != nil && p.extentFloor >= extentFloor {
+		return p
+	}
+	w.prefetched.Store(nil) // so that two are not in memory
+	v, pin := w.versions.retainHead()
+	defer w.versions.release(pin)
+	read := w.planPrefetch(v.root, extentFloor, v.extentBytes/prefetchShare, w.budget.prefetchBytes())
+	w.versions.movePin(pin) // the head would copy many pages meanwhile
+	p := read()
+	w.prefetched.Store(p)
+	return p
+}
