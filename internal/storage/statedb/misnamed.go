@@ -71,7 +71,7 @@ func (d directory) findMisnamed(m *manifest, names []string) (sourceOf map[strin
 		}
 	}
 	d.deriveSamples(m, listed, names)
-	if d.allSeemInPlace(listed) {
+	if d.allSeemInPlace(listed, names) {
 		return nil
 	}
 	// Those that are beyond doubt are left out, on both sides.
@@ -121,11 +121,18 @@ func (d directory) findMisnamed(m *manifest, names []string) (sourceOf map[strin
 	return sourceOf
 }
 
-// allSeemInPlace reads a file's sample only if its length leaves a doubt.
-func (d directory) allSeemInPlace(listed map[string]span) bool {
+// allSeemInPlace reads a file's sample only if its length leaves a doubt. One that is not listed may be as long.
+func (d directory) allSeemInPlace(listed map[string]span, names []string) bool {
 	ofLength := map[int64]int{}
 	for _, s := range listed {
 		ofLength[int64(s.End-s.Start)]++
+	}
+	for _, name := range names {
+		if _, isListed := listed[name]; !isListed {
+			if info, err := d.fs.Stat(d.path(name)); err == nil {
+				ofLength[info.Size()]++
+			}
+		}
 	}
 	return !slices.ContainsFunc(slices.Sorted(maps.Keys(listed)), func(name string) bool {
 		s := listed[name]

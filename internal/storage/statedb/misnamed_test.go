@@ -143,6 +143,21 @@ func TestSwappedFilesOfOneLengthGetTheirNamesBack(t *testing.T) {
 	t.Fatal("no two files have one length")
 }
 
+func TestAFileThatIsSwappedWithGarbageOfItsLengthIsNotDeleted(t *testing.T) {
+	sound, head := closedState(t)
+	for _, path := range filesOf(t, sound, ".extents") {
+		fs, garbage := sound.CrashClone(vfs.CrashCloneCfg{}), "state/"+fileName(1<<40, ".extents")
+		info, err := fs.Stat(path)
+		must(t, err)
+		file, err := fs.Create(garbage, "")
+		must(t, err)
+		_, err = file.Write(randomBytes(seeded(1), int(info.Size())))
+		must(t, errors.Join(err, file.Close()))
+		swap(t, fs, path, garbage)
+		wantWhole(t, fs, head, path)
+	}
+}
+
 // dropSamples makes a state's manifest one of an earlier release.
 func dropSamples(t *testing.T, fs vfs.FS) *manifest {
 	d := directory{fs, "state"}
