@@ -50,7 +50,8 @@ type sealer func(b *Block, root chain.Hash) error
 
 func (w *writer) apply(ctx context.Context, l line, blocks Blocks, seal sealer) error {
 	_, final, _ := w.versions.current()
-	err := w.inWindows(ctx, l, blocks, final, true, func(v *version, win *window) (*version, error) {
+	given := 0
+	err := w.inWindows(ctx, l, blocks, final, true, func(v *version, win *window) (next *version, err error) {
 		if v.Importing != nil {
 			return nil, fmt.Errorf("block %s cannot be applied while a snapshot is being imported", win.blocks[0].Ref)
 		}
@@ -58,9 +59,14 @@ func (w *writer) apply(ctx context.Context, l line, blocks Blocks, seal sealer) 
 			return nil, err
 		}
 		if win.blocks[0].Ref.Height > final {
-			return w.applyBlock(v, &win.blocks[0], seal)
+			next, err = w.applyBlock(v, &win.blocks[0], seal)
+		} else {
+			next, err = w.applyWindow(ctx, v, win, seal)
 		}
-		return w.applyWindow(ctx, v, win, seal)
+		if given += len(win.blocks); given > 1 && next != nil && w.budget.mayRest(next) {
+			next.SweepDebt = min(next.SweepDebt, v.SweepDebt)
+		}
+		return next, err
 	})
 	if _, lost := errors.AsType[*lostError](err); lost && seal == nil {
 		w.locateAhead(Above(l.tip().Block.Height+1, blocks))

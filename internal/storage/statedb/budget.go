@@ -123,12 +123,33 @@ func (b budget) sweepDebt(root totals, p *pass, valueBytes int64) int64 {
 	perLeaf := min(max(root.extentBytes/(2*room+1), b.minSweepPerLeaf), b.maxSweepPerLeaf)
 	// Keys that are written again and again, and a budget that has shrunk, leave more than that.
 	excess := min(max(float64(2*int64(root.waiting)*perLeaf)/float64(root.extentBytes+1), 1), 2)
-	debt := max(int64(float64(p.addedLeaves.Load()*perLeaf)*excess*excess), valueBytes*sweepPerValueByte)
+	pace := max(float64(perLeaf)*excess*excess, min(float64(perLeaf)*(0.5+2.5*b.reserveUsed(root)), float64(b.maxSweepPerLeaf)))
+	debt := max(int64(float64(p.addedLeaves.Load())*pace), valueBytes*sweepPerValueByte)
 	// A page that could not wait leaves garbage in the middle of the log, which only the sweep reaches.
-	if end := p.logs[extentLog].end.Load(); int64(end-min(root.oldest[extentLog], end)) > root.extentBytes+root.extentBytes/5 {
+	if hasMuchGarbage(root, p.logs[extentLog].end.Load()) {
 		debt += 4 * p.overflowBytes.Load()
 	}
 	return debt
+}
+
+func hasMuchGarbage(root totals, logEnd uint64) bool {
+	return int64(logEnd-min(root.oldest[extentLog], logEnd)) > root.extentBytes+root.extentBytes/5
+}
+
+// reserveUsed is the share of the memory between treeBytes and mostTreeBytes that a tree takes. The sweep wins it back at the tip.
+func (b budget) reserveUsed(root totals) float64 {
+	return float64(root.memoryBytes-b.treeBytes()) / float64(b.mostTreeBytes()-b.treeBytes()+1)
+}
+
+// maxRestingReserve is where the sweep has twice its usual pace. It may need that after a rest, which leaves
+// the oldest pages with no more leaves than the others.
+const maxRestingReserve = 0.6
+
+// mayRest says whether more leaves can wait, with no page leaving memory and no log growing too long. A backlog then makes no sweeping due.
+func (b budget) mayRest(v *version) bool {
+	values := int64(v.ends[valueLog] - min(v.oldest[valueLog], v.ends[valueLog]))
+	return v.oldest[pageLog] == noAddress && b.reserveUsed(v.totals) < maxRestingReserve &&
+		values < v.extentBytes/sweepPerValueByte && !hasMuchGarbage(v.totals, v.ends[extentLog])
 }
 
 // pageFloor keeps the page log to about four times the index, a little at a time.

@@ -124,3 +124,40 @@ func TestAStateThatIsGrantedWhatItNeedsKeepsItsPagesInMemoryAndFollowsASmallerGr
 	}
 	must(t, errors.Join(s.Scrub(t.Context()), s.Close()))
 }
+
+func TestABacklogRestsTheSweepAndTheTipWinsTheRoomBack(t *testing.T) {
+	testmark.Long(t)
+	s, err := open(tinyOptions(vfs.NewMem(), 3<<20), smallPages)
+	must(t, err)
+	workload := refchain.New(1, refchain.Reference)
+	s.Finalize(Latest)
+	workload.CreateShare, workload.DeleteShare = 1, 0
+	produceSome(t, s, &workload, 5, 30_000)
+	atTip := func(when string) {
+		for range 500 {
+			if produceSome(t, s, &workload, 1, 50); s.versions.latest().oldest[pageLog] != noAddress {
+				t.Fatalf("pages have been stored %s", when)
+			}
+		}
+		if used := s.writer.budget.reserveUsed(s.versions.latest().totals); used > maxRestingReserve/2 {
+			t.Fatalf("%.2f of the reserve is in use %s", used, when)
+		}
+	}
+	backlog := func() (sweptBytes uint64) {
+		diffs, before := make([]*chain.Diff, 4), s.disk.ends()[extentLog]
+		for i := range diffs {
+			_, diffs[i] = workload.Next(refchain.Shape{Writes: 50})
+		}
+		produce(t, s, diffs...)
+		return s.disk.ends()[extentLog] - before
+	}
+	for _, when := range []string{"after a backlog on a new state", "after a backlog at the tip"} {
+		rested := 0
+		for ; rested < 1000 && s.versions.latest().SweepDebt < smallPages.minSweepBytes && backlog() == 0; rested++ {
+		}
+		if rested < 2 || rested == 1000 {
+			t.Fatalf("the sweep rested for %d batches %s", rested, when)
+		}
+		atTip(when)
+	}
+}
