@@ -36,7 +36,7 @@ func TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap(t *testing.T) {
 func wantBudgetsToFitInContainer(t *testing.T, mib int) {
 	t.Helper()
 	cfg := Config{Cores: 64}
-	cfg.fitMemory(uint64(mib) << 20)
+	cfg.fitMemory(int64(mib) << 20)
 	if sum := budgetedBytes(&cfg) + marginBytes - heapMarginBytes; sum > mib<<20 {
 		t.Fatalf("in a container of %d MiB the budgets and the code come to %d", mib, sum>>20)
 	}
@@ -50,7 +50,7 @@ func TestTheBudgetsFitInEveryContainerThatANodeStartsIn(t *testing.T) {
 }
 
 func TestAContainerTooSmallForTheLeastBudgetsIsRefused(t *testing.T) {
-	for mib, refused := range map[uint64]bool{0: false, 40: true, 256: true, 287: true, 288: false} {
+	for mib, refused := range map[int64]bool{0: false, 40: true, 256: true, 287: true, 288: false} {
 		cfg := Config{DataDir: "data"}
 		cfg.fitMemory(mib << 20)
 		if err := cfg.Check(); (err != nil) != refused || refused && !strings.Contains(err.Error(), "use 288: raise its limit") {

@@ -141,7 +141,8 @@ type Config struct {
 	// peer could have the node answer from the past. Turn it on only while you know that the chain
 	// has stopped. See journal/liveness.md and journal/head-record.md.
 	AllowStaleStart bool
-	// MemoryBytes is the budget for caches and for catching up.
+	// MemoryBytes is the budget for caches and for catching up. Zero is DefaultMemoryBytes, which
+	// after TuneRuntime grows with the state, as far as the machine has room.
 	MemoryBytes int
 	// Cores is how many the state tree is hashed on. Zero is GOMAXPROCS.
 	Cores int
@@ -195,8 +196,10 @@ type Config struct {
 
 	hiddenSeams
 	grouping       grouping
-	ownsRuntime    bool // see TuneRuntime
-	containerBytes int  // the limit that TuneRuntime has found, or zero
+	ownsRuntime    bool  // see TuneRuntime
+	containerBytes int   // the limit that TuneRuntime has found, or zero
+	heapBytes      int64 // the limit that it has given Go's heap, or zero
+	mostBytes      int64 // to which the budget may grow; zero if it is fixed
 }
 
 // hiddenSeams gives the embedded field an unexported name.

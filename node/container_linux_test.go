@@ -13,7 +13,7 @@ func TestAContainersLimitIsFoundThoughItsPathHasColons(t *testing.T) {
 	const rootVariable, group = "TEST_CONTAINER_ROOT", "/pods.slice:cri-containerd:1"
 	if root := os.Getenv(rootVariable); root != "" {
 		must(t, syscall.Chroot(root))
-		if got := systemBytes(); got != 200<<20 {
+		if got := new(Config).systemBytes(); got != 200<<20 {
 			t.Errorf("it found %d MiB", got>>20)
 		}
 		return

@@ -13,7 +13,7 @@ func TestAMemoryBudgetFarBeyondTheMachineIsRefused(t *testing.T) {
 			t.Errorf("%d bytes: got %v", bytes, err)
 		}
 	}
-	if err := (&Config{DataDir: "data", MemoryBytes: 2 * int(systemBytes())}).Check(); err != nil {
+	if err := (&Config{DataDir: "data", MemoryBytes: 2 * int(new(Config).systemBytes())}).Check(); err != nil {
 		t.Errorf("twice the machine's memory: %v", err)
 	}
 }

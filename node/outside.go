@@ -177,6 +177,7 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 	s.At = time.Now()
 	s.Traffic = n.network.Traffic()
 	s.Addresses = n.Addresses()
+	s.Shortage = n.memory.shortage()
 	s.Disk = monitor.MeasureDisk(seams.Of(&n.cfg).FS, n.cfg.DataDir, BlocksDir, StateDir)
 	return s, err
 }

@@ -19,8 +19,11 @@ import (
 // as much, which they reach only under attack. An eighth is for garbage that awaits collection. The
 // state gets the rest, as the more writes can wait in memory, the less it rewrites on disk.
 func (c *Config) stateBytes() int {
-	return c.MemoryBytes/8*7 - c.payloadBytes() - c.peerBytes() - (c.headerBytes() - marginHeaderBytes) - c.servingBytes()
+	return c.MemoryBytes - min(c.MemoryBytes/8, mostGarbageBytes) - c.payloadBytes() - c.peerBytes() - (c.headerBytes() - marginHeaderBytes) - c.servingBytes()
 }
+
+// mostGarbageBytes is enough for any budget, since the state collects its own.
+const mostGarbageBytes = 768 << 20
 
 // servingBytes is for the relay's segments and for cutting chunks of state. A small node has room for those in its margin.
 func (c *Config) servingBytes() int { return min(max(c.MemoryBytes-256<<20, 0)/8, 80<<20) }

@@ -8,8 +8,6 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/util/hugepages"
@@ -29,25 +27,15 @@ const (
 // tipHeapBytes is about the heap of a node at the tip on a few gigabytes of state.
 const tipHeapBytes = 320 << 20
 
-// marginBytes is what the process may take beyond its budget. A container must have room for that
-// too, since peers and callers have their least budgets however small it is.
-const marginBytes = 256 << 20
-
-// leastFittedBytes is the least budget that a node runs on. A container with less than that and the margin could be overrun, and is refused.
-const leastFittedBytes = 32 << 20
-
-// heapMarginBytes keeps the whole process, with its code, within 256 MiB of the
-// budget, however much garbage peers and callers cause.
-const heapMarginBytes = 208 << 20
-
 // tipThreads is how many more threads than cores run, to read sockets while a new block
 // is hashed on every core. Go's scheduler would leave a packet waiting for up to 10 ms.
 const tipThreads = 2
 
 // TuneRuntime sets up Go's collector and scheduler for a process that is only
 // this node. It leaves alone what GOGC, GOMEMLIMIT and GOMAXPROCS have set.
-// It holds the process to its memory bound, and keeps threads free to read sockets; the gain
-// of the call as a whole was not measured. An embedded node does without, since these settings
+// It holds the process to its memory bound, lets a budget of zero follow the machine and the state,
+// and keeps threads free to read sockets; the gain of the call as a whole was not measured.
+// An embedded node does without, since these settings
 // belong to the whole program. Call it if the node is all that the program runs, as `tessel
 // node` does. See journal/one-node.md.
 func (c *Config) TuneRuntime() {
@@ -60,41 +48,18 @@ func (c *Config) TuneRuntime() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	allowed, _ := memlimit.FromCgroup() // zero if there is no limit, or no way to know
+	allowed := c.readMemory().GroupLimit()
+	if c.MemoryBytes == 0 {
+		c.mostBytes, allowed = math.MaxInt64, c.systemBytes()
+	}
 	if heap := c.fitMemory(allowed); os.Getenv("GOMEMLIMIT") == "" {
+		c.heapBytes = heap
 		debug.SetMemoryLimit(heap)
+	} else if c.mostBytes > 0 {
+		c.mostBytes = max(debug.SetMemoryLimit(-1)-heapMarginBytes, 1)
 	}
 	// The system may keep every huge page resident, so ask for well under the budget.
 	hugepages.Prefer(min(tipHeapBytes, c.MemoryBytes/3))
-}
-
-// fitMemory lowers the budget if a container allows too few bytes for it, and
-// returns a limit for Go's heap. That limit is soft: near it the collector works
-// harder, and nothing fails. It has a margin for what the budget does not count,
-// such as connections. A container's limit kills, and counts the program's code
-// and the page cache as well.
-func (c *Config) fitMemory(allowed uint64) (heapBytes int64) {
-	if allowed == 0 || allowed > math.MaxInt {
-		allowed = math.MaxInt
-	}
-	c.containerBytes = int(allowed)
-	c.MemoryBytes = min(cmp.Or(c.MemoryBytes, DefaultMemoryBytes), int(allowed)/3*2)
-	c.MemoryBytes = min(c.MemoryBytes, max(int(allowed)-marginBytes, leastFittedBytes))
-	return int64(min(c.MemoryBytes+heapMarginBytes, int(allowed)/5*4))
-}
-
-// systemBytes is the memory of the container, or else of the machine. It is zero if there is no way to know.
-func systemBytes() uint64 {
-	bytes, _ := memlimit.FromSystem()
-	if allowed, err := memlimit.FromCgroup(); err == nil && allowed > 0 {
-		bytes = min(allowed, cmp.Or(bytes, allowed))
-	}
-	return bytes
-}
-
-// pageCacheBytes is what a system of some size has left to cache the state's files, or zero if its size is unknown.
-func (c *Config) pageCacheBytes(system uint64) int64 {
-	return max(int64(system)-int64(c.MemoryBytes), int64(system)/8)
 }
 
 // roomInterval is how often keepHeapRoom looks at the heap.

@@ -61,8 +61,8 @@ type settings struct {
 	StateHistory stateHistory  `group:"Chain" placeholder:"BLOCKS" help:"Also answer reads and proofs at so many blocks below the finalized one. The directory remembers it. A full block takes about 1.8 MB of disk."`
 	MaxHeadAge   time.Duration `group:"Chain" default:"${max_head_age}" help:"The age at which the head counts as stale."`
 	// Off by default: see node.Config.AllowStaleStart and journal/liveness.md.
-	AllowStaleStart bool     `group:"Chain" help:"Answer queries without waiting for a fresh block, for a chain that has stopped."`
-	Memory          byteSize `group:"Chain" default:"${memory}" placeholder:"SIZE" help:"Budget for caches and for catching up (default ${default})."`
+	AllowStaleStart bool         `group:"Chain" help:"Answer queries without waiting for a fresh block, for a chain that has stopped."`
+	Memory          memoryBudget `group:"Chain" default:"auto" placeholder:"SIZE" help:"Budget for caches and for catching up. The default, auto, is ${memory}, and grows with the state as far as the machine has room."`
 
 	Listen string `group:"Peers" default:"${listen}" placeholder:"MULTIADDR" help:"Where to accept peers, on both UDP and TCP (default ${default})."`
 	// Off by default: see node.Config.Advertise and journal/open.md.
@@ -116,9 +116,6 @@ func (s *settings) nodeConfig() (node.Config, error) {
 	}
 	if s.Drain < 0 {
 		return node.Config{}, errors.New("--drain cannot be negative")
-	}
-	if s.Memory < leastMemory {
-		return node.Config{}, fmt.Errorf("--memory must be at least %s", leastMemory)
 	}
 	if s.UploadLimit > 0 && s.UploadLimit < leastUploadLimit {
 		return node.Config{}, fmt.Errorf("--upload-limit is in bytes a second, and must be 0 for none or at least %s", leastUploadLimit)
@@ -333,6 +330,30 @@ func (b *byteSize) UnmarshalText(text []byte) error {
 		}
 	}
 	return fmt.Errorf("%q is not a size such as 500MB or 2GiB", text)
+}
+
+// memoryBudget is a size, or zero for "auto".
+type memoryBudget byteSize
+
+const autoMemory = "auto"
+
+// UnmarshalText takes "auto" or a size.
+func (m *memoryBudget) UnmarshalText(text []byte) error {
+	if *m = 0; strings.EqualFold(string(text), autoMemory) {
+		return nil
+	}
+	err := (*byteSize)(m).UnmarshalText(text)
+	if err == nil && byteSize(*m) < leastMemory {
+		return fmt.Errorf("it must be at least %s", leastMemory)
+	}
+	return err
+}
+
+func (m memoryBudget) String() string {
+	if m == 0 {
+		return autoMemory
+	}
+	return byteSize(m).String()
 }
 
 func (b byteSize) String() string {

@@ -13,6 +13,8 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/sysmem"
 )
 
 // Seams replace what the node takes from the world. The lab brings faults,
@@ -28,6 +30,10 @@ type Seams struct {
 	// Policies has the last word on the policies' settings, and so can replace
 	// propagation. One that is an io.Closer is closed when the node stops.
 	Policies func(*core.Config, *p2p.Network)
+	// Memory reads how much the machine has, and State has the last word on the state's options.
+	// With both, a small state can stand for a large one.
+	Memory func() sysmem.Reading
+	State  func(*statedb.Options)
 	// Resolver looks up the DNS names of bootstraps and pinned peers.
 	Resolver Resolver
 	// Methods are served on the RPC port beside the node's own.

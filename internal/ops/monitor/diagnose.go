@@ -56,7 +56,7 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, noRoom, diskSpace, slowDisk, slowWork, clock, signersClock, wrongKeys, oldGenesis, sharedIdentity, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks,
+		halted, noRoom, diskSpace, shortOfMemory, slowDisk, slowWork, clock, signersClock, wrongKeys, oldGenesis, sharedIdentity, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks,
 		oldFinality, neverFresh, noProof, invalidBlock, lagging, damage, gaps, partialArchive, smallBuffer, unreachable, costlyPeers, notReady,
 	} {
 		if f := check(e); f != nil {
@@ -343,6 +343,23 @@ func partialArchive(e evidence) *api.Finding {
 	}
 	return finding(api.Warning, "partial-archive", fmt.Sprintf("This archive lacks blocks below height %d, which were pruned before it became one.", e.Chain.PrunedBelow),
 		"It does not fetch them again. For a whole archive, start on an empty directory.")
+}
+
+func shortOfMemory(e evidence) *api.Finding {
+	s := e.Shortage
+	if s.Needed == 0 {
+		return nil
+	}
+	const mib = 1 << 20
+	advice := fmt.Sprintf("Give it a machine or a container with %s that no other program uses.", units.Bytes(s.Machine))
+	if s.Fixed {
+		advice = fmt.Sprintf("Leave out --memory, or raise it to at least %dMiB. That takes a machine or a container of %s.", s.Needed/mib, units.Bytes(s.Machine))
+	}
+	f := finding(api.Warning, "low-memory",
+		fmt.Sprintf("The state's tree does not fit in memory, so a block takes up to three times the work of the disk. The node needs %s, and has %s.",
+			units.Bytes(s.Needed), units.Bytes(s.Budget)), advice)
+	f.Detail = fmt.Sprintf("It would write least with %s.", units.Bytes(s.Wanted))
+	return f
 }
 
 func smallBuffer(e evidence) *api.Finding {

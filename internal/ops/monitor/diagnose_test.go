@@ -101,6 +101,7 @@ var ailments = []struct {
 	{"old-genesis", func(e *evidence) { e.headIs(2 * time.Minute); e.Peers.Suspects = 3 }},
 	{"old-genesis", func(e *evidence) { e.Peers.Suspects = 3 }},
 	{"peers-banned", func(e *evidence) { e.alone(peerset.Counters{Dials: 9}); e.Peers.Bans = make([]peerset.Ban, 3) }},
+	{"low-memory", func(e *evidence) { e.Shortage = Shortage{Budget: 1 << 30, Needed: 2 << 30} }},
 	{"costly-peers", func(e *evidence) { e.Peers.LastDrop.At = e.At.Add(-time.Minute) }},
 	{"no-holder", func(e *evidence) { e.Fetch.Stuck = "no peer supplies the blocks at height 7" }},
 	{"", func(e *evidence) { e.Chain.UnseenCertified.Height, e.unseenSince = 10_001, e.At.Add(-time.Second) }},

@@ -48,6 +48,14 @@ type Sample struct {
 	Supplanted p2p.Supplanted
 	Addresses  []string
 	Disk       Disk
+	Shortage   Shortage
+}
+
+// Shortage is zero unless the state's tree does not fit in memory. Its sizes are in bytes.
+type Shortage struct {
+	Budget, Needed, Wanted int64 // of the whole node: what it has, what the tree would fit in, and what is best
+	Machine                int64 // that has room for Needed
+	Fixed                  bool  // the operator has set the budget
 }
 
 // Facts are what never changes about a node.

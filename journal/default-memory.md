@@ -1,0 +1,32 @@
+# A memory budget that follows the machine and the state
+
+**The problem.** `--memory` was 1 GiB on any machine. That gives a state of 300 GB 0.17% of its size, and its tree needs 2%. At that share a write took 2.9 reads and a block 300 ms, so default settings could not hold the peak.
+Even a budget that was set lost a third of a container, and `memory.high` was not read.
+
+**The decision.** The state says what it needs and what it can use (`statedb.Demand`), from its size alone. The node answers when the state opens, after each 512 MiB that it loads, and whenever the head moves. So a state that is being fetched or replayed gets more as it grows.
+Only the state's share grows. The others stay those of 1 GiB, since they are bounds against attack and do not depend on the state.
+
+| | Of the keys and values | |
+|---|---|---|
+| Needed | 2.3% | Below it the sweep is at its cap, and pages go to disk. The node then reports `low-memory` |
+| Wanted | 5.2% | Above it the sweep is at its floor, so the node takes no more |
+
+## Sharing a machine
+
+| Option | |
+|---|---|
+| A share of the machine, fixed at the start | Not built. Three nodes would take it three times over |
+| What it holds and all that is free | Not built. A budget fills over minutes, so every node would count on the same free memory, and a burst of replay would claim it at once |
+| The same with half of what is free | Not built. A lone node would lose 13%, and three would still claim too much |
+| A file in which nodes list their claims | Not built. It does not reach across containers, or cover an execution client |
+| **The same share of what is usable as it has of what is in use** | Chosen. The shares sum to the whole at every moment, whatever the other programs are, and a lone node gets all |
+
+The rule holds for the machine and for each cgroup above the process, and the least counts. A node uses most of its budget, so its share rises until the pool is nearly full. If another program grows, the share falls, and the state stores pages until it fits.
+
+## What it does not cover
+
+- The first GiB is taken without asking, as before. A machine needs that for each node.
+- It is not fair between nodes. The one that grew first keeps its lead, though each that lacks memory says so.
+- A node that opens counts as holding 1 GiB, and replays its last checkpoint within that share before it asks again. Nodes that start together after a kill on a machine that has shrunk could take too much.
+- A replay from genesis gains from more memory than the tip does, and from a larger share for headers. That still takes `--memory`.
+- An embedded node grows only after `TuneRuntime`, as the rest of the process is not its own. A `GOMEMLIMIT` bounds the growth.

@@ -1,0 +1,146 @@
+package node
+
+import (
+	"cmp"
+	"math"
+	"os"
+	"runtime/debug"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/tessel-network/tessel/internal/ops/monitor"
+	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/sysmem"
+)
+
+// This file fits the memory budget to the machine and to the state. See journal/default-memory.md.
+
+const (
+	// marginBytes is what the process may take beyond its budget. A container must have room for that
+	// too, since peers and callers have their least budgets however small it is.
+	marginBytes = 256 << 20
+	// heapMarginBytes keeps the whole process, with its code, within 256 MiB of the
+	// budget, however much garbage peers and callers cause.
+	heapMarginBytes = 208 << 20
+	// leastFittedBytes is the least budget that a node runs on. A container with less than that and the margin could be overrun, and is refused.
+	leastFittedBytes = 32 << 20
+	// usualSpareBytes are for the margin and the page cache. A cold state is read past that cache, so the rest is worth more to the state.
+	usualSpareBytes = 1280 << 20
+
+	// A reading of the system's memory is good for readingTime, unless the state has taken readingBytes more.
+	readingTime, readingBytes = time.Second, 64 << 20
+)
+
+// usableBytes is how much of a machine or a container may go to budgets.
+func usableBytes(limit int64) int64 { return limit - max(min(limit/3, usualSpareBytes), limit/16) }
+
+func (c *Config) readMemory() sysmem.Reading {
+	if read := seams.Of(c).Memory; read != nil {
+		return read()
+	}
+	return sysmem.Read(os.DirFS("/"))
+}
+
+// fitMemory lowers the budget if a container allows too few bytes for it, and
+// returns a limit for Go's heap. That limit is soft: near it the collector works
+// harder, and nothing fails. It has a margin for what the budget does not count,
+// such as connections. A container's limit kills, and counts the program's code
+// and the page cache as well.
+func (c *Config) fitMemory(allowed int64) (heapBytes int64) {
+	allowed = cmp.Or(allowed, math.MaxInt)
+	c.containerBytes = int(allowed)
+	c.MemoryBytes = int(min(int64(cmp.Or(c.MemoryBytes, DefaultMemoryBytes)), usableBytes(allowed), max(allowed-marginBytes, leastFittedBytes)))
+	return min(int64(c.MemoryBytes)+heapMarginBytes, allowed-min(allowed/5, usualSpareBytes/2))
+}
+
+// systemBytes is the memory of the container, or else of the machine. It is zero if there is no way to know.
+func (c *Config) systemBytes() int64 {
+	r := c.readMemory()
+	machine, _ := memlimit.FromSystem() // which knows other systems too
+	bytes := cmp.Or(r.Machine.Limit, int64(machine))
+	return min(cmp.Or(r.GroupLimit(), bytes), cmp.Or(bytes, r.GroupLimit()))
+}
+
+// pageCacheBytes is what a system of some size has left to cache the state's files, or zero if its size is unknown.
+func (c *Config) pageCacheBytes(system int64) int64 {
+	return max(system-int64(c.MemoryBytes), system/8)
+}
+
+// fairShare is the largest budget that a reading allows, or zero if it says nothing. Of the machine and of each
+// cgroup, the node gets the same share of what is usable as it has of what is in use. So the budgets of any number
+// of nodes fit together, though none knows of the others. The first leastBytes count as in use, as the node takes those without asking.
+func fairShare(r sysmem.Reading, leastBytes int64) int64 {
+	if r.Machine.Limit == 0 {
+		return 0
+	}
+	own, share := max(r.Own, leastBytes), int64(math.MaxInt64)
+	for _, pool := range append(r.Groups, r.Machine) {
+		others := max(pool.Used-r.Own, 0)
+		share = min(share, int64(float64(usableBytes(pool.Limit))*float64(own)/float64(own+others)))
+	}
+	return share
+}
+
+// stateMemory answers the state's demands for memory. If the budget was left to the node, the state's share
+// grows from that of the starting budget as far as the state wants and fairShare allows. The other shares never change.
+type stateMemory struct {
+	cfg *Config
+
+	mu        sync.Mutex
+	demand    statedb.Demand // the last
+	granted   int64
+	mostGrown int64
+	allowed   int64 // by the last reading
+	readAt    time.Time
+	heldThen  int64
+}
+
+func (m *stateMemory) grant(d statedb.Demand) int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	budget, share := int64(m.cfg.MemoryBytes), int64(m.cfg.stateBytes())
+	m.demand, m.granted = d, share
+	if d.Wanted <= share || m.cfg.mostBytes <= budget {
+		return share
+	}
+	if time.Since(m.readAt) > readingTime || d.Held > m.heldThen+readingBytes {
+		m.allowed, m.readAt, m.heldThen = min(fairShare(m.cfg.readMemory(), budget), m.cfg.mostBytes), time.Now(), d.Held
+	}
+	growth := max(min(d.Wanted-share, m.allowed-budget), 0)
+	// The heap's limit never falls, since the state takes some time to give memory back.
+	if growth > m.mostGrown && m.cfg.heapBytes > 0 {
+		m.mostGrown = growth
+		debug.SetMemoryLimit(m.cfg.heapBytes + growth)
+	}
+	m.granted += growth
+	return m.granted
+}
+
+// shortage is zero unless the state has less than it needs.
+func (m *stateMemory) shortage() monitor.Shortage {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.granted >= m.demand.Needed {
+		return monitor.Shortage{}
+	}
+	budgetFor := func(state int64) int64 {
+		if m.cfg.mostBytes > 0 {
+			return int64(m.cfg.MemoryBytes-m.cfg.stateBytes()) + state
+		}
+		return leastBytesWith(func(bytes int64) bool { return int64((&Config{MemoryBytes: int(bytes)}).stateBytes()) >= state })
+	}
+	needed := budgetFor(m.demand.Needed)
+	return monitor.Shortage{
+		Budget: int64(m.cfg.MemoryBytes-m.cfg.stateBytes()) + m.granted, Needed: needed, Wanted: budgetFor(m.demand.Wanted),
+		Machine: leastBytesWith(func(bytes int64) bool { return usableBytes(bytes) >= needed }), Fixed: m.cfg.mostBytes == 0,
+	}
+}
+
+// leastBytesWith finds the least size that is enough, in whole MiB.
+func leastBytesWith(enough func(bytes int64) bool) int64 {
+	return int64(sort.Search(math.MaxInt>>21, func(mib int) bool { return enough(int64(mib) << 20) })) << 20
+}

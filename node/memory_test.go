@@ -1,0 +1,84 @@
+package node
+
+import (
+	"math"
+	"testing"
+
+	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/sysmem"
+)
+
+const gib = 1 << 30
+
+// demandOf is that of a state of some size, which holds nothing yet.
+func demandOf(bytes int64) statedb.Demand {
+	return statedb.Demand{Needed: bytes / 50, Wanted: bytes / 22, State: bytes}
+}
+
+func growingMemory(read func() sysmem.Reading) *stateMemory {
+	cfg := seams.With(Config{MemoryBytes: DefaultMemoryBytes, mostBytes: math.MaxInt64}, seams.Seams{Memory: read})
+	return &stateMemory{cfg: &cfg}
+}
+
+func TestTheDefaultBudgetFollowsTheStateWithinTheMachineAndItsCgroups(t *testing.T) {
+	machine := func(limit int64) sysmem.Pool { return sysmem.Pool{Limit: limit * gib} }
+	for name, c := range map[string]struct {
+		reading      sysmem.Reading
+		state, share int64 // in GiB, and in MiB
+		short        bool
+	}{
+		"a small state on a large machine":  {sysmem.Reading{Machine: machine(512)}, 3, 500, false},
+		"a large state on one":              {sysmem.Reading{Machine: machine(512)}, 220, 10240, false},
+		"a machine that is enough":          {sysmem.Reading{Machine: machine(16)}, 400, 14580, false},
+		"a container in a smaller one":      {sysmem.Reading{Machine: machine(512), Groups: []sysmem.Pool{machine(32), machine(4)}}, 400, 2292, true},
+		"a machine that others have filled": {sysmem.Reading{Machine: sysmem.Pool{Limit: 16 * gib, Used: 15 * gib}}, 400, 500, true},
+		"an unknown system":                 {sysmem.Reading{}, 400, 500, true},
+	} {
+		m := growingMemory(func() sysmem.Reading { return c.reading })
+		if share := m.grant(demandOf(c.state * gib)); share>>20 != c.share || (m.shortage().Needed > 0) != c.short {
+			t.Errorf("%s: the state gets %d MiB, and lacks %+v", name, share>>20, m.shortage())
+		}
+	}
+}
+
+func TestTheBudgetsOfNodesThatShareAMachineFitInItAtEveryMoment(t *testing.T) {
+	const limit, otherBytes = 64 * gib, 10 * gib
+	held := []int64{gib, gib, 2 * gib, 20 * gib}
+	for range 50 {
+		pool := sysmem.Pool{Limit: limit, Used: otherBytes}
+		for _, own := range held {
+			pool.Used += own
+		}
+		sum := int64(otherBytes)
+		for i, own := range held {
+			budget := fairShare(sysmem.Reading{Own: own, Machine: pool}, gib)
+			sum, held[i] = sum+budget, max(budget/8*7, gib)
+		}
+		if sum > usableBytes(limit) || sum < limit/2 {
+			t.Fatalf("the budgets and the other programs come to %d MiB", sum>>20)
+		}
+	}
+}
+
+func TestTheMemoryThatAShortNodeNamesIsEnough(t *testing.T) {
+	demand := demandOf(300 * gib)
+	fixed := &stateMemory{cfg: &Config{MemoryBytes: 2 * gib}}
+	if share := fixed.grant(demand); share != int64(fixed.cfg.stateBytes()) || !fixed.shortage().Fixed {
+		t.Fatalf("a budget that was set gives the state %d bytes", share)
+	}
+	raised := &stateMemory{cfg: &Config{MemoryBytes: int(fixed.shortage().Needed)}}
+	raised.cfg.fitMemory(fixed.shortage().Machine)
+
+	reading := sysmem.Reading{Machine: sysmem.Pool{Limit: 2 * gib}}
+	read := func() sysmem.Reading { return reading }
+	small, moved := growingMemory(read), growingMemory(read)
+	small.grant(demand)
+	reading.Machine.Limit = small.shortage().Machine
+
+	for _, m := range []*stateMemory{raised, moved} {
+		if share := m.grant(demand); share < demand.Needed || share > demand.Needed+2<<20 {
+			t.Errorf("the state needs %d bytes, and gets %d", demand.Needed, share)
+		}
+	}
+}
