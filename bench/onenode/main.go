@@ -20,6 +20,7 @@ func main() {
 		Abuse       abuseCommand       `cmd:"" hidden:""`
 		Parts       partsCommand       `cmd:"" help:"Time the state alone on blocks that it has applied speculatively in part."`
 		Coding      codingCommand      `cmd:"" help:"Time handing a full block to a node, encoding it and decoding it."`
+		Scaled      scaledCommand      `cmd:"" help:"Be a node with default settings, whose state stands for a larger one. Give it to run in the place of tessel."`
 		Ask         askCommand         `cmd:"" hidden:""`
 	}
 	ctx := kong.Parse(&cli)

@@ -1,0 +1,85 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/sysmem"
+	"github.com/tessel-network/tessel/node"
+)
+
+const (
+	// filesPerKeyByte is the size of a state's extents over that of its keys and values.
+	filesPerKeyByte = 1.125
+	// systemBytes are what the kernel and its services take of a machine.
+	systemBytes = 400e6
+)
+
+// scaledCommand has the node's own rule choose a budget for a full-size state on a full-size machine. The state's
+// share of that, and the page cache, then shrink as the state has. The other shares do not depend on the state, and stay.
+type scaledCommand struct {
+	StateGB   float64 `name:"state-gb" default:"300" help:"The keys and values that the state stands for."`
+	MachineGB float64 `name:"machine-gb" default:"16" help:"The memory of the machine that would hold them."`
+
+	Node struct {
+		Genesis, Datadir, Listen string
+		RPC                      string `name:"rpc"`
+		AllowNet                 []netip.Prefix
+		Bootstrap                []string
+		LogLevel                 slog.Level
+	} `cmd:"" help:"Takes those flags of tessel node that run gives."`
+
+	unheld atomic.Int64 // what the full-size state would hold beyond this one
+}
+
+func (c *scaledCommand) Run() error {
+	f := &c.Node
+	cfg := seams.With(node.Config{
+		DataDir: f.Datadir, Listen: f.Listen, RPC: f.RPC, AllowNet: f.AllowNet, Bootstrap: f.Bootstrap, AdminSocket: filepath.Join(f.Datadir, "admin.sock"),
+		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})),
+	}, seams.Seams{Memory: c.readMemory, State: c.scaleState})
+	genesis, err := os.ReadFile(f.Genesis)
+	if err == nil {
+		err = json.Unmarshal(genesis, &cfg.Genesis)
+	}
+	if err != nil {
+		return err
+	}
+	cfg.TuneRuntime()
+	n, err := node.Start(cfg)
+	if err != nil {
+		return err
+	}
+	<-n.Done()
+	return n.Close()
+}
+
+func (c *scaledCommand) readMemory() sysmem.Reading {
+	own := sysmem.Read(os.DirFS("/")).Own + c.unheld.Load()
+	return sysmem.Reading{Own: own, Machine: sysmem.Pool{Limit: int64(c.MachineGB * 1e9), Used: own + systemBytes}}
+}
+
+// scaleState follows the state's growth, since ten minutes of the peak add a third to a small one and nothing to a large one.
+func (c *scaledCommand) scaleState(o *statedb.Options) {
+	grant, told := o.Grant, 0.0
+	o.PageCacheBytes = 1 // as a state that is over twice the page cache is read past it
+	o.MemoryBytes /= 2   // for the caches that are made before the state's size is known
+	o.Grant = func(d statedb.Demand) int64 {
+		scale := c.StateGB * 1e9 * filesPerKeyByte / float64(d.State)
+		up := func(bytes int64) int64 { return int64(float64(bytes) * scale) }
+		c.unheld.Store(up(d.Held) - d.Held)
+		full := float64(grant(statedb.Demand{Needed: up(d.Needed), Wanted: up(d.Wanted), Held: up(d.Held), State: up(d.State)}))
+		if full > told*1.1 || full < told/1.1 {
+			told = full
+			fmt.Printf("state share_gb=%.1f scaled_mb=%.0f\n", full/1e9, full/scale/1e6)
+		}
+		return int64(full / scale)
+	}
+}

@@ -1,0 +1,71 @@
+#!/usr/bin/env bash
+# Runs one cold node with default settings at the peak, and ends with a table of what it took.
+# It needs root, Go, fio, jq, 25 GB of disk and 16 cores.
+#
+#   bench/peak.sh build [DIR]    # builds this checkout, and makes the state in DIR unless it is there: 7 minutes
+#   bench/peak.sh run [DIR]      # builds only if that has not been done
+#   bench/peak.sh all [DIR]      # both
+#
+# DIR is /var/tmp/tessel-peak unless given. Several checkouts can share it, if they can all read its state. The variables:
+#
+#   RATE=5000 IDLE=200 LOADED=1000  queries a second; blocks without queries, and with. Ten minutes are LOADED=6000
+#   STATE_GB=300 MACHINE_GB=16      what the state stands for. 31 times the memory is 1000 and 32
+#   INTERVAL=100ms MBIT=1000        the brief's chain is 2s and 100
+#   NODE=0-7 OTHERS=8-LAST          the cores of the node, and of its 12 neighbours and its callers
+#   FIO=1                           0 leaves out the disk's own limits, which take 20 s
+#   FLAGS=                          more flags of onenode run
+set -euo pipefail
+bench=$(cd "$(dirname "$0")" && pwd)
+step=${1:?say build, run or all} dir=${2:-/var/tmp/tessel-peak}
+onenode=$bench/onenode/onenode
+: "${RATE:=5000}" "${IDLE:=200}" "${LOADED:=1000}" "${STATE_GB:=300}" "${MACHINE_GB:=16}" "${INTERVAL:=100ms}" "${MBIT:=1000}"
+: "${NODE:=0-7}" "${OTHERS:=8-$(($(nproc --all) - 1))}" "${FIO:=1}" "${FLAGS:=}"
+
+if [ "$step" != run ] || [ ! -x "$onenode" ]; then
+	go build -C "$bench" -o "$onenode" ./onenode
+fi
+if [ ! -e "$dir/cold/plan.json" ]; then
+	rm -rf "$dir/cold"
+	mkdir -p "$dir"
+	"$onenode" prepare "$dir/cold" --history 170000 --windows 8 --full 1500 --future 6300 --state-mb 260
+fi
+[ "$step" != build ] || exit 0
+
+# The node's other parts and the page cache of its blocks get 540 MB, which does not shrink with the state.
+# The state gets its share of the machine, for the keys and values that it will have at the end.
+keys=$(jq .Workload.Keys "$dir/cold/plan.json")
+limit=$((540 + (keys + (IDLE + LOADED) * 2520) * 128 * MACHINE_GB / STATE_GB / 1000000))
+output=$(mktemp)
+trap 'rm -f "$output"' EXIT
+[ "$FIO" = 0 ] || "$bench/disk.sh" "$dir" | tee "$output"
+status=0
+cd "$dir"
+# shellcheck disable=SC2086 # FLAGS is several words
+unshare -n bash -c 'ip link set lo up && exec "$@"' - taskset -c "$OTHERS" "$onenode" run --cold --neighbours 12 --interval "$INTERVAL" --mbit "$MBIT" \
+	--warmup 6 --idle "$IDLE" --loaded "$LOADED" --rate "$RATE" $FLAGS cold \
+	"$bench/limited.sh" $limit taskset -c "$NODE" "$onenode" scaled --state-gb "$STATE_GB" --machine-gb "$MACHINE_GB" 2>&1 | tee -a "$output" || status=$?
+
+awk -v rate="$RATE" -v limit=$limit -v state="$STATE_GB" -v machine="$MACHINE_GB" '
+	/^(idle|loaded|queries|state) / { phase = $1 }
+	/^reads of 8 KiB/ { disk = $9 " reads a second" }
+	{ for (i = 1; i <= NF; i++) if (split($i, pair, "=") == 2) seen[phase, pair[1]] = pair[2] }
+	function row(name, value) { printf "%-52s %s\n", name, value }
+	function p99(times, parts) { split(times, parts, "/"); return parts[2] }
+	END {
+		print "\n" state " GB on " machine ", scaled: " seen["state", "scaled_mb"] " MB for the state, " limit " in all; " rate " queries a second; " disk
+		row("blocks answered, without queries; with", seen["idle", "blocks"] "; " seen["loaded", "blocks"])
+		row("ms a block, as published", seen["idle", "pace_ms"] "; " seen["loaded", "pace_ms"])
+		row("tip lag, ms: p50/p99/worst", seen["idle", "lag"] "; " seen["loaded", "lag"])
+		row("last byte to saved", seen["idle", "save"] "; " seen["loaded", "save"])
+		row("last byte to answerable", seen["idle", "save_and_root"] "; " seen["loaded", "save_and_root"])
+		row("disk reads a write", seen["idle", "disk_reads_per_write"] "; " seen["loaded", "disk_reads_per_write"])
+		row("resident at most, MB", seen["idle", "peak_rss_mb"] "; " seen["loaded", "peak_rss_mb"])
+		row("answerable_p99_ms, with queries (limit 45)", p99(seen["loaded", "save_and_root"]))
+		row("queries_refused (limit 0)", seen["queries", "failed"])
+		row("query_p99_ms (limit 5)", p99(seen["queries", "ms"]))
+		row("cpu_ms_per_block, no queries (limit 80; 115 at 2s)", seen["idle", "cpu_ms_per_block"])
+		if (seen["queries", "per_s"] > 0)
+			row("cpu_us_per_query (limit 70)", int((seen["loaded", "cpu_ms_per_block"] - seen["idle", "cpu_ms_per_block"]) * 1e6 / seen["loaded", "pace_ms"] / seen["queries", "per_s"]))
+		row("written_mb_per_block (limit 8)", seen[seen["loaded", "blocks"] ? "loaded" : "idle", "written_mb_per_block"])
+	}' "$output"
+exit $status
