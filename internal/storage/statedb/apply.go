@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
@@ -143,25 +144,32 @@ func (w *writer) applyBlock(v *version, b *Block, seal sealer) (_ *version, err 
 	return next, nil
 }
 
+// checkedTogether writes in path order share one reader, so a block of tiny writes does not read a bucket for each.
+const checkedTogether = 16
+
 // blame returns a WrongRootError only if a block leads to that root by itself, and all that its writes met hashes up to its
 // parent's root. The pass that computed it may also have met other hashes, for a sweep or for later blocks.
 func (w *writer) blame(parent *version, b *Block, computed chain.Hash) error {
 	sources := [][]byte{b.Diff.Bytes()}
 	w.collect(false, parent.root)
-	alone, err := w.newPass(parent, b.Ref.Height, sources).run(parent.root, proof.Prefix{}, w.workers.prepare(sources, nil))
+	edits := w.workers.prepare(sources, nil)
+	alone, err := w.newPass(parent, b.Ref.Height, sources).run(parent.root, proof.Prefix{}, edits)
 	if err != nil {
 		return err
 	}
 	if alone.node.hash != computed {
 		return wrongHash(proof.Prefix{})
 	}
-	for write := range b.Diff.Writes() {
-		r, p := w.newReader(nil), pathOf(write.Key)
-		c := r.root(parent.root)
-		for depth := 0; c.keys == many; depth++ {
-			c = r.halvesOf(c)[p.side(depth)]
+	for neighbours := range slices.Chunk(edits, checkedTogether) {
+		r := w.newReader(nil)
+		top := r.root(parent.root)
+		for i := range neighbours {
+			c := top
+			for depth := 0; c.keys == many; depth++ {
+				c = r.halvesOf(c)[neighbours[i].path.side(depth)]
+			}
+			r.open(c)
 		}
-		r.open(c)
 		err := r.finish()
 		r.release()
 		if err != nil {
