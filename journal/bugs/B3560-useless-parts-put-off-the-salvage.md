@@ -4,7 +4,7 @@
 
 ## How it showed
 
-CI found it before any release, in `storm-liars` with seed 1009: in 2 runs of 10, both on a busy machine. A pruned node had lost blocks, and had bits flipped in an `.extents` file.
+CI found it before any release, in `storm-liars` with seed 1009: in 3 runs of 16, all on a busy machine. A pruned node had lost blocks, and had bits flipped in an `.extents` file.
 For over 70 s it applied the same blocks again and again, and downloaded 2 MB/s. It gave no wrong answer.
 
 ## Cause
