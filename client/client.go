@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -45,6 +46,7 @@ const (
 type Client struct {
 	url, query string // may hold credentials, so messages use String
 	http       *http.Client
+	keys       sync.Map // for Verifiers: the *knownKeys of each keysID
 }
 
 // New returns a client of the node at a URL, or at HOST:PORT. It connects when
@@ -55,7 +57,7 @@ func New(address string) *Client {
 	}
 	transport := &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: idleTimeout}
 	base, _, _ := strings.Cut(address, "?")
-	return &Client{strings.TrimSuffix(base, "/"), address[len(base):], &http.Client{Transport: transport}}
+	return &Client{url: strings.TrimSuffix(base, "/"), query: address[len(base):], http: &http.Client{Transport: transport}}
 }
 
 // NewAdmin returns a client of a node's admin socket.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
@@ -20,32 +21,30 @@ const (
 
 // withFinality reads at a block, and if that is api.Finalized, checks that what was read is final. It reads first and
 // asks for the certificate afterwards: a node need keep no state below finality, so in the other order a fast chain would always be ahead.
-func withFinality[R any](ctx context.Context, v Verifier, at api.BlockID, read func(context.Context, api.BlockID) (R, error), headerOf func(R) *chain.Header) (none R, _ error) {
-	if !at.Finalized {
-		result, err := read(ctx, at)
-		if err != nil {
-			return none, err
+func withFinality[R any](ctx context.Context, v Verifier, at api.BlockID, read func(Verifier, context.Context, api.BlockID) (R, error), headerOf func(R) *chain.Header) (R, error) {
+	return underRules(ctx, v, func(v Verifier) (R, error) {
+		if !at.Finalized { // finality may pass a rotation between the read and the check of its key
+			return untilThere(ctx, func() (R, error) { return read(v, ctx, at) }, errRetired)
 		}
-		return result, nil
-	}
-	return untilThere(ctx, func() (R, error) {
-		result, err := read(ctx, at)
-		if err == nil {
-			err = v.checkFinal(ctx, headerOf(result).Ref())
-		}
-		return result, err
-	}, api.ErrUnknown)
+		return untilThere(ctx, func() (R, error) {
+			result, err := read(v, ctx, at)
+			if err == nil {
+				err = v.checkFinal(ctx, headerOf(result).Ref())
+			}
+			return result, err
+		}, api.ErrUnknown, errRetired)
+	})
 }
 
-// untilThere repeats a call for about a second, while it fails with notYet. A node may be a little
+// untilThere repeats a call for about a second, while it fails with one of notYet. A node may be a little
 // behind its own certificate, and through a balancer each call of a read may reach another node.
-func untilThere[R any](ctx context.Context, ask func() (R, error), notYet error) (none R, _ error) {
+func untilThere[R any](ctx context.Context, ask func() (R, error), notYet ...error) (none R, _ error) {
 	for try := 1; ; try++ {
 		result, err := ask()
 		if err == nil {
 			return result, nil
 		}
-		if !errors.Is(err, notYet) || try == maxTries {
+		if !slices.ContainsFunc(notYet, func(target error) bool { return errors.Is(err, target) }) || try == maxTries {
 			return none, err
 		}
 		select {
@@ -70,6 +69,7 @@ func (v Verifier) certificateFrom(ctx context.Context, block chain.Ref) (*chain.
 	if err := v.Genesis.VerifyCertificate(certificate); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnverified, err)
 	}
+	v.known().noteFinal(v.Genesis, certificate)
 	return certificate, nil
 }
 

@@ -23,10 +23,12 @@ var ErrUnverified = errors.New("the node's answer does not verify")
 // newest, final or not, nor that no heavier branch has replaced one that is not final: ask by hash, or lower MaxAge.
 //
 // Whoever holds a retired key can still sign any root and time at the heights that were
-// its own. So only the last key that the genesis lists is believed, unless a block is asked
-// for by hash: until the block that is read has reached a rotation, use the file from before it.
-// Header and Block also take an earlier key for a height, so if one has been stolen, follow
-// the parent hashes.
+// its own. So no such key is believed, unless a block is asked for by hash.
+//
+// If the genesis lists rules keys, it follows the node's rules record. It is as safe as the best
+// that is in Genesis or has been seen through Client; see Current. Without a record only the last key that the
+// genesis lists is believed: until the block that is read has reached a rotation, use the file from before it.
+// Header and Block then also take an earlier key for a height, so if one has been stolen, follow the parent hashes.
 type Verifier struct {
 	Client  *Client
 	Genesis *chain.Genesis
@@ -62,7 +64,7 @@ type Proved struct {
 
 // Header fetches a header, and checks its signature and that it is the one asked for.
 func (v Verifier) Header(ctx context.Context, at api.BlockID) (*chain.Header, error) {
-	return withFinality(ctx, v, at, v.signedHeader, func(h *chain.Header) *chain.Header { return h })
+	return withFinality(ctx, v, at, Verifier.signedHeader, func(h *chain.Header) *chain.Header { return h })
 }
 
 func (v Verifier) signedHeader(ctx context.Context, at api.BlockID) (*chain.Header, error) {
@@ -70,12 +72,12 @@ func (v Verifier) signedHeader(ctx context.Context, at api.BlockID) (*chain.Head
 	if err != nil {
 		return nil, err
 	}
-	return header, v.checkHeader(header, at)
+	return header, v.checkHeader(ctx, header, at)
 }
 
 // Block fetches a block, and checks it against its signed header.
 func (v Verifier) Block(ctx context.Context, at api.BlockID) (*chain.Block, error) {
-	return withFinality(ctx, v, at, v.signedBlock, func(b *chain.Block) *chain.Header { return b.Header })
+	return withFinality(ctx, v, at, Verifier.signedBlock, func(b *chain.Block) *chain.Header { return b.Header })
 }
 
 func (v Verifier) signedBlock(ctx context.Context, at api.BlockID) (*chain.Block, error) {
@@ -86,10 +88,10 @@ func (v Verifier) signedBlock(ctx context.Context, at api.BlockID) (*chain.Block
 	if err := block.Check(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnverified, err)
 	}
-	return block, v.checkHeader(block.Header, at)
+	return block, v.checkHeader(ctx, block.Header, at)
 }
 
-func (v Verifier) checkHeader(h *chain.Header, at api.BlockID) error {
+func (v Verifier) checkHeader(ctx context.Context, h *chain.Header, at api.BlockID) error {
 	if (at.Height != nil && *at.Height != h.Height) || (at.Hash != nil && *at.Hash != h.Hash()) {
 		return fmt.Errorf("%w: asked for block %s and got %s", ErrUnverified, at, h.Ref())
 	}
@@ -98,14 +100,16 @@ func (v Verifier) checkHeader(h *chain.Header, at api.BlockID) error {
 			return fmt.Errorf("%w: %w (is the genesis this node's?)", ErrUnverified, err)
 		}
 	}
-	if at.Height != nil || at.Hash != nil {
+	if at.Height != nil && v.Genesis.Record() != nil {
+		return v.checkKeyInUse(ctx, h, at)
+	} else if at.Height != nil || at.Hash != nil {
 		return nil
 	}
 	// The node has chosen the block. Anyone can answer for the first, however far the chain has come.
 	if h.Ref() == v.Genesis.First() && !(at.Finalized && h.Ref() == v.Checkpoint) {
 		return api.ErrUnknown.With("the node answers for block %d, which nobody signed; if the chain has no other yet, ask for that block by its height", h.Height)
 	}
-	return cmp.Or(v.checkKeyInUse(h), v.checkAge(h, at))
+	return cmp.Or(v.checkKeyInUse(ctx, h, at), v.checkAge(h, at))
 }
 
 // checkAge also refuses a block from a signer whose clock was ahead, which could otherwise be replayed until its date.
@@ -120,19 +124,11 @@ func (v Verifier) checkAge(h *chain.Header, at api.BlockID) error {
 	}
 }
 
-// checkKeyInUse fails for a block of any other key than the last that the genesis lists.
-func (v Verifier) checkKeyInUse(h *chain.Header) error {
-	last := v.Genesis.Sequencers[len(v.Genesis.Sequencers)-1].FromHeight
-	if !h.IsFirst() && !v.Genesis.SequencerKey(h.Height).Equal(v.Genesis.SequencerKey(last)) {
-		return fmt.Errorf("%w: block %s is signed with a key that the genesis retires by height %d; "+
-			"for a block below that, ask by hash, or use the genesis file from before that rotation", ErrUnverified, h.Ref(), last)
-	}
-	return nil
-}
-
 // Get reads keys at a block, and checks the proof of each value and absence.
 func (v Verifier) Get(ctx context.Context, at api.BlockID, keys ...[]byte) (Proved, error) {
-	read := func(ctx context.Context, at api.BlockID) (Proved, error) { return v.signedValues(ctx, at, keys) }
+	read := func(v Verifier, ctx context.Context, at api.BlockID) (Proved, error) {
+		return v.signedValues(ctx, at, keys)
+	}
 	return withFinality(ctx, v, at, read, func(p Proved) *chain.Header { return p.Header })
 }
 
@@ -148,10 +144,10 @@ func (v Verifier) signedValues(ctx context.Context, at api.BlockID, keys [][]byt
 	}
 	header, err := untilThere(ctx, func() (*chain.Header, error) { return v.signedHeader(ctx, api.AtHash(answer.Hash)) }, api.ErrUnknown)
 	if err == nil {
-		err = v.checkHeader(header, at)
+		err = v.checkHeader(ctx, header, at)
 	}
-	if err == nil && at.Height != nil { // a height does not say which branch, and a retired key may have signed any
-		err = v.checkKeyInUse(header)
+	if err == nil && at.Height != nil && v.Genesis.Record() == nil { // a height does not say which branch, and a retired key may have signed any
+		err = v.checkKeyInUse(ctx, header, at)
 	}
 	if err == nil {
 		err = v.checkAge(header, at)

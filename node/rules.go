@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -45,10 +46,13 @@ func (n *Node) SubmitRules(ctx context.Context, r *chain.Record, force bool) err
 				n.core.TakeRules(next)
 			}
 		}
-		if force || latest.CurrentFinalityKey().Equal(next.CurrentFinalityKey()) {
+		switch c := r.FinalityCertificate(); {
+		case !force && !latest.CurrentFinalityKey().Equal(next.CurrentFinalityKey()):
+			err = n.ifSucceedsHighest(ctx, c.Block, take)
+		case !force && c != nil && !bytes.Equal(r.Certificate, latest.NextRecord().Certificate): // it would be public
+			err = n.ifCertifiable(ctx, c.Block, chain.Ref{}, take)
+		default:
 			err = n.call(func() error { take(); return nil })
-		} else {
-			err = n.ifSucceedsHighest(ctx, r.FinalityCertificate().Block, take)
 		}
 		if rejected, ok := errors.AsType[*api.Error](errors.Join(err, refusal)); ok {
 			return unpublished(rejected)

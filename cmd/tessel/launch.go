@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -25,7 +26,7 @@ type keygenCommand struct {
 }
 
 func (*keygenCommand) Help() string {
-	return "It prints the public key. A network needs two keys: the sequencer's, and one for finality. Nodes make their own identities."
+	return "It prints the public key. A network needs the sequencer's key and one for finality, and should have rules keys. Nodes make their own identities."
 }
 
 func (c *keygenCommand) Run(out io.Writer) error {
@@ -50,6 +51,9 @@ type genesisCommand struct {
 	Height    uint64   `placeholder:"N" help:"For a chain that moves here: the height of its last block, which becomes the first one here."`
 	State     string   `placeholder:"FILE" help:"Its state after that block, from 'tessel snapshot build' or 'save'."`
 
+	RulesKey       []string `placeholder:"KEY" help:"A cold key that may help to change the other two while nodes run. Repeat it for each."`
+	RulesThreshold uint64   `placeholder:"N" help:"How many of those must sign (default a majority)."`
+
 	MaxFinalAge time.Duration `default:"24h" placeholder:"DURATION" help:"A node's answers are stale while the highest final block that it knows is older than this (default 24h). 0 sets no limit."`
 }
 
@@ -73,21 +77,37 @@ func (c *genesisCommand) Run(ctx context.Context, out io.Writer) (err error) {
 		return fmt.Errorf("--finality: %w", err)
 	}
 	for _, text := range c.Sequencer {
-		sequencer := chain.Sequencer{FromHeight: c.Height + 1}
-		height, key, _ := strings.Cut(text, ":")
-		if from, err := strconv.ParseUint(height, 10, 64); err == nil && key != "" {
-			sequencer.FromHeight, text = from, key
-		}
-		sequencer.PublicKey, err = publicKey(text)
+		sequencer, err := parseSequencer(text, c.Height+1)
 		if err != nil {
 			return fmt.Errorf("--sequencer: %w", err)
 		}
 		genesis.Sequencers = append(genesis.Sequencers, sequencer)
 	}
+	if len(c.RulesKey) > 0 || c.RulesThreshold > 0 {
+		genesis.Rules = &chain.Rules{Threshold: cmp.Or(c.RulesThreshold, uint64(len(c.RulesKey)/2+1))}
+	}
+	for _, text := range c.RulesKey {
+		key, err := publicKey(text)
+		if err != nil {
+			return fmt.Errorf("--rules-key: %w", err)
+		}
+		genesis.Rules.Keys = append(genesis.Rules.Keys, key)
+	}
 	if err := genesis.Validate(); err != nil {
 		return err
 	}
 	return printJSON(out, &genesis)
+}
+
+// parseSequencer reads [HEIGHT:]KEY.
+func parseSequencer(text string, defaultHeight uint64) (s chain.Sequencer, err error) {
+	s.FromHeight = defaultHeight
+	height, key, _ := strings.Cut(text, ":")
+	if from, err := strconv.ParseUint(height, 10, 64); err == nil && key != "" {
+		s.FromHeight, text = from, key
+	}
+	s.PublicKey, err = publicKey(text)
+	return s, err
 }
 
 // rootOf returns the root of a state file whose first chunk bears it out. A file that names its block must be of the height.
@@ -117,5 +137,9 @@ func publicKey(text string) (key chain.Bytes, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return chain.Bytes(secret.Public().(ed25519.PublicKey)), nil
+	return publicOf(secret), nil
+}
+
+func publicOf(key ed25519.PrivateKey) chain.Bytes {
+	return chain.Bytes(key.Public().(ed25519.PublicKey))
 }

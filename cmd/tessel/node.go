@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/ops/monitor"
+	"github.com/tessel-network/tessel/internal/storage/statefile"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -39,6 +40,17 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources, stderr *logWriter)
 	if err != nil {
 		return from.blame(err, "")
 	}
+	if c.Rules != "" {
+		r, err := readRecord(ctx, c.Rules)
+		if err != nil && statefile.IsURL(c.Rules) {
+			return err // a supervisor should try again
+		} else if err == nil {
+			cfg.Genesis, err = under(cfg.Genesis, r)
+		}
+		if err != nil {
+			return settingsError{fmt.Errorf("--rules: %w", err)}
+		}
+	}
 	cfg.TuneRuntime()
 	var screen *screen
 	cfg.Log = c.logger(stderr)
@@ -53,6 +65,11 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources, stderr *logWriter)
 	n, err := start(ctx, cfg, node.Start)
 	if n == nil {
 		return err
+	}
+	if c.Rules != "" {
+		following, stop := context.WithCancel(ctx)
+		defer stop()
+		go followRules(following, c.Rules, n, cfg.Log)
 	}
 	attend(ctx, n, screen, hangups, cfg.Log)
 	n.Drain(c.Drain)

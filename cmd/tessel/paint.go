@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/units"
 )
 
@@ -99,6 +100,9 @@ func (p painter) status(r api.Report) string {
 	fmt.Fprintf(&b, "%s\n%s\n", p.headline(r), p.bars(r))
 	row("head", "%d:%s", r.Head.Height, r.Head.Hash)
 	row("finalized", "%d:%s", r.Finalized.Height, r.Finalized.Hash)
+	if r.Rules > 0 {
+		row("rules", "record %s", chain.RecordID{Number: r.Rules, Hash: r.RulesHash})
+	}
 	if r.Base.Height > 0 {
 		row("base", "%d:%s", r.Base.Height, r.Base.Hash)
 	}

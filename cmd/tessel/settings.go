@@ -52,6 +52,8 @@ type settings struct {
 	settingsFile
 
 	Genesis string `group:"Chain" type:"path" placeholder:"FILE" help:"The chain's genesis file. Required."`
+	// Off by default, since peers bring the record. It gains safety for a node that hears only a thief: see journal/rules-record.md.
+	Rules   string `group:"Chain" placeholder:"FILE|URL" help:"The chain's rules record, for a node that should not depend on its peers for it. It is read at the start and then every minute."`
 	Datadir string `group:"Chain" type:"path" default:"${datadir}" placeholder:"DIR" help:"Where to keep blocks, state and the node's identity (default ${default})."`
 	// Off by default: see node.Config.Checkpoint and journal/returning-nodes.md.
 	Checkpoint checkpoint `group:"Chain" placeholder:"HEIGHT:HASH" help:"A block known to be final. A new node fetches the state there instead of replaying from genesis."`

@@ -53,7 +53,7 @@ func (s *sources) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any
 		return nil, nil
 	}
 	text, origin, err := s.find(flag)
-	isPath := flag.Tag.Type == "path" || (flag.Name == "snapshot" && !statefile.IsURL(text))
+	isPath := flag.Tag.Type == "path" || ((flag.Name == "snapshot" || flag.Name == "rules") && !statefile.IsURL(text))
 	if err == nil && isPath && strings.IndexAny(text, `"'$`) == 0 {
 		err = fmt.Errorf("is %s, but neither quotes nor variables are expanded there", text)
 	}

@@ -51,5 +51,5 @@ export async function startDevnet (t, flags) {
     })
     node.peers = () => JSON.parse(execFileSync(program, ['peers', '--json', '--datadir', node.datadir]))
   }
-  return { ...devnet, genesis: JSON.parse(readFileSync(devnet.genesis)) }
+  return { ...devnet, genesisFile: devnet.genesis, genesis: JSON.parse(readFileSync(devnet.genesis)) }
 }

@@ -4,6 +4,8 @@ import { check } from './errors.js'
 
 const HEADER_TAG = 'tessel/header\x02'
 const CERTIFICATE_TAG = 'tessel/finality\x02'
+const RECORD_TAG = 'tessel/rules\x01'
+const MAX_RECORD_SEQUENCERS = 255
 const HEADER_BYTES = 246
 const PAYLOAD_FIELD_BYTES = 72 // the hashes and lengths of the body and the diff
 const CERTIFIED_BYTES = 96
@@ -13,13 +15,17 @@ export const isCount = value => Number.isSafeInteger(value) && value >= 0
 const isBlock0 = ({ time, height = 0, stateRoot, ...unknown }) =>
   isCount(time) && isCount(height) && (stateRoot === undefined || isHex(stateRoot, 32)) && Object.keys(unknown).length === 0
 
+const isSequencer = (s, i, list) => isCount(s?.fromHeight) && isHex(s.publicKey, 32) && (i === 0 || s.fromHeight > list[i - 1].fromHeight)
+const isSequencers = list => Array.isArray(list) && list.length > 0 && list.every(isSequencer)
+const isRules = ({ keys, threshold }) => Array.isArray(keys) && keys.every(key => isHex(key, 32)) && isCount(threshold) && threshold > 0
+
 function checkGenesis (genesis) {
-  const { chainId, block0, sequencers, finalityKey } = genesis ?? {}
-  const isSequencer = (s, i) => isCount(s?.fromHeight) && isHex(s.publicKey, 32) && (i === 0 || s.fromHeight > sequencers[i - 1].fromHeight)
+  const { chainId, block0, sequencers, finalityKey, rules } = genesis ?? {}
   const valid = {
     chainId: isCount(chainId),
     block0: isBlock0(block0 ?? {}),
-    sequencers: Array.isArray(sequencers) && sequencers.length > 0 && sequencers.every(isSequencer),
+    sequencers: isSequencers(sequencers),
+    rules: !rules || isRules(rules),
     finalityKey: isHex(finalityKey, 32)
   }
   for (const [field, isValid] of Object.entries(valid)) {
@@ -40,10 +46,19 @@ async function hashOfBlock0 ({ chainId, block0, sequencers, finalityKey }) {
 
 export async function openChain (genesis) {
   checkGenesis(genesis)
-  const firstHash = await hashOfBlock0(genesis)
+  const chain = await withKeys(genesis, await hashOfBlock0(genesis))
+  return genesis.rules?.record ? chain.under(genesis.rules.record) : chain
+}
+
+// The highest number wins, and then the lower hash.
+export const beats = (id, other) => !other || id.number > other.number || (id.number === other.number && id.hash < other.hash)
+
+// The chain under a verified rules record and its id, or else under the genesis's own keys.
+async function withKeys (genesis, firstHash, record, id) {
   const network = concat(uint(8, genesis.chainId), firstHash)
-  const finalityKey = await importKey(fromHex(genesis.finalityKey))
-  const sequencers = await Promise.all(genesis.sequencers.map(async ({ fromHeight, publicKey }) =>
+  const finalityHex = (record ?? genesis).finalityKey.toLowerCase()
+  const finalityKey = await importKey(fromHex(finalityHex))
+  const sequencers = await Promise.all((record ?? genesis).sequencers.map(async ({ fromHeight, publicKey }) =>
     ({ fromHeight, publicKey: publicKey.toLowerCase(), key: await importKey(fromHex(publicKey)) })))
   const sequencerAt = height => sequencers.findLast(s => s.fromHeight <= height)
 
@@ -54,8 +69,37 @@ export async function openChain (genesis) {
     return r
   }
 
+  let final = 0 // the height of the highest certificate that has been verified
+
   return {
     firstHash: toHex(firstHash),
+    record,
+    id,
+
+    // The chain under a rules record, or this one if that is no better.
+    async under (next) {
+      const { number, finalHeight, finalityKey, sequencers: list, signatures, certificate } = next ?? {}
+      check(isCount(number) && number > 0 && isCount(finalHeight) && isHex(finalityKey, 32) && isSequencers(list) && list.length <= MAX_RECORD_SEQUENCERS && Array.isArray(signatures), 'the rules record is malformed')
+      const entries = list.flatMap(s => [uint(8, s.fromHeight), fromHex(s.publicKey)])
+      const hash = await sha256(ascii(RECORD_TAG), network, uint(8, number), uint(8, finalHeight), fromHex(finalityKey), uint(1, list.length), ...entries)
+      const nextId = { number, hash: toHex(hash) }
+      if (!beats(nextId, id)) return this
+      check(list[0].publicKey.toLowerCase() === sequencers[0].publicKey && list[0].fromHeight <= (genesis.block0.height ?? 0) + 1, 'the rules record does not begin with the founding key')
+      let signed = 0
+      for (const key of new Set(genesis.rules.keys.map(key => key.toLowerCase()))) {
+        const signature = signatures.find(s => isHex(s?.publicKey) && s.publicKey.toLowerCase() === key)?.signature
+        if (isHex(signature, 64) && await isSignedBy(await importKey(fromHex(key)), hash, fromHex(signature))) signed++
+      }
+      check(signed >= genesis.rules.threshold, "the rules record is not signed by enough of the genesis's rules keys, for this chain")
+      const chain = await withKeys(genesis, firstHash, next, nextId)
+      const sameKey = finalityKey.toLowerCase() === finalityHex
+      if (sameKey) chain.noteFinal(final)
+      if (certificate) await chain.verifyCertificate(fromHex(certificate))
+      else check(sameKey && finalityHex === genesis.finalityKey.toLowerCase(), 'the rules record has a new finality key, and no certificate of it')
+      return chain
+    },
+
+    noteFinal (height) { final = Math.max(final, height) },
 
     async verifyHeader (raw, signature) {
       check(raw.length === HEADER_BYTES, 'a header has the wrong length')
@@ -74,9 +118,16 @@ export async function openChain (genesis) {
       const r = readAfter(CERTIFICATE_TAG, bytes)
       const block = { height: r.number(), hash: r.hash() }
       check(await isSignedBy(finalityKey, await sha256(bytes.subarray(0, CERTIFIED_BYTES)), r.rest), 'the certificate is not signed with the finality key')
+      this.noteFinal(block.height)
       return block
     },
 
-    isRetiredAt: height => sequencerAt(height).publicKey !== sequencers.at(-1).publicKey
+    hasLastKeyAt: height => sequencerAt(height).publicKey === sequencers.at(-1).publicKey,
+
+    // Under a record, a key is retired once finality has passed its last height. A certificate vouches for the last final block itself.
+    isRetiredAt (height, isCertified) {
+      const top = Math.max(final, record.finalHeight)
+      return (isCertified ? height < top : height <= top) && sequencerAt(height).publicKey !== sequencerAt(top + 1).publicKey
+    }
   }
 }

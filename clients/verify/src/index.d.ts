@@ -9,10 +9,25 @@ export interface Genesis {
   finalHeight?: number
   /** For nodes. A verifier bounds an age with `maxAgeMs`. */
   maxFinalAge?: string
+  rules?: { keys: ReadonlyArray<string>, threshold: number, record?: RulesRecord }
+}
+
+/** A chain's keys, as its rules keys have signed them. */
+export interface RulesRecord {
+  chainId: number
+  genesisHash: string
+  number: number
+  sequencers: ReadonlyArray<{ fromHeight: number, publicKey: string }>
+  finalHeight: number
+  finalityKey: string
+  signatures: ReadonlyArray<{ publicKey: string, signature: string }>
+  certificate?: string
 }
 
 export interface VerifierOptions {
   genesis: Genesis
+  /** A rules record that you have kept, such as an earlier `Verifier.record`. It is checked against the genesis. */
+  record?: RulesRecord
   /** Any node's JSON-RPC. */
   url: string | URL
   /** The hash of a block that you know to be final. A node that started from it may have no certificate yet. */
@@ -48,6 +63,8 @@ export interface Proved {
 }
 
 export interface Verifier {
+  /** The best rules record that it was given or has seen. Keep it, so that no node can lead the next visit back to a revoked key. */
+  readonly record: RulesRecord | undefined
   /** Reads up to 1,024 keys at one block, and checks each proof against that block's header, which it checks as `header` does. */
   get(keys: ReadonlyArray<Hex | Uint8Array>, options?: ReadOptions): Promise<Proved>
   /** Fetches a header, and checks its signature, its age and that it is the one asked for. For `'finalized'` it also checks a certificate. */

@@ -1,8 +1,11 @@
 import assert from 'node:assert/strict'
-import { join } from 'node:path'
+import { execFileSync } from 'node:child_process'
+import { createHash, createPrivateKey, createPublicKey, generateKeyPairSync, sign as signWith } from 'node:crypto'
+import { readFileSync, writeFileSync } from 'node:fs'
+import { dirname, join } from 'node:path'
 import test from 'node:test'
 import { call, startDevnet, until } from '../../js/test/devnet.js'
-import { concat, fromHex } from '../src/bytes.js'
+import { ascii, concat, fromHex, uint } from '../src/bytes.js'
 import { createVerifier } from '../src/index.js'
 import { checkProof } from '../src/proof.js'
 import { install, serve, visit } from './site.js'
@@ -12,9 +15,19 @@ const ABSENT = '0x02'
 
 const flip = (hex, byte) => '0x' + Buffer.from(fromHex(hex).map((b, i) => i === byte ? b ^ 1 : b)).toString('hex')
 
+const publicHex = key => '0x' + Buffer.from(key.export({ format: 'jwk' }).x, 'base64url').toString('hex')
+
+function signRecord (record, keys) {
+  const { chainId, genesisHash, number, finalHeight, finalityKey, sequencers } = record
+  const entries = sequencers.flatMap(s => [uint(8, s.fromHeight), fromHex(s.publicKey)])
+  const raw = concat(ascii('tessel/rules\x01'), uint(8, chainId), fromHex(genesisHash), uint(8, number), uint(8, finalHeight), fromHex(finalityKey), [sequencers.length], ...entries)
+  const hash = createHash('sha256').update(raw).digest()
+  return { ...record, signatures: keys.map(key => ({ publicKey: publicHex(createPublicKey(key)), signature: '0x' + signWith(null, hash, key).toString('hex') })) }
+}
+
 // Leaves a paused chain on which PRESENT is 0xaa and is final. On a signed branch that has lost, it was 0xbb.
 async function startChain (t) {
-  const { sequencer, genesis, nodes: [node] } = await startDevnet(t, ['--nodes=1', '--interval=200ms', '--block-bytes=4000', '--finality-lag=10'])
+  const { sequencer, genesis, genesisFile, nodes: [node] } = await startDevnet(t, ['--nodes=1', '--interval=200ms', '--block-bytes=4000', '--finality-lag=10'])
   const valueAt = async block => (await call(node, 'tessel_getState', { keys: [PRESENT], block })).values[0]
   const record = async block => ({
     state: await call(node, 'tessel_getState', { keys: [PRESENT], block, proof: true }),
@@ -46,12 +59,12 @@ async function startChain (t) {
   await call(sequencer, 'dev_put', { key: PRESENT, value: '0xaa' })
   await until('finality has passed that branch', async () => (await call(node, 'tessel_status')).finalized.height > lost.header.height + 1 && await valueAt('finalized') === '0xaa')
   await pause()
-  return { node, sequencer, genesis, lost, latest: await record('latest'), final: await record('finalized') }
+  return { node, sequencer, genesis, genesisFile, lost, latest: await record('latest'), final: await record('finalized') }
 }
 
 test('the installed package, in Chromium', async t => {
   const dir = install(t)
-  const { node, sequencer, genesis, lost, latest, final } = await startChain(t)
+  const { node, sequencer, genesis, genesisFile, lost, latest, final } = await startChain(t)
   const site = await serve(t, dir, node)
   const tab = await visit(t, site.url)
 
@@ -122,6 +135,38 @@ test('the installed package, in Chromium', async t => {
         await assert.rejects(checkProof(stateRoot, fromHex(key), null, asLeftNeighbour(proof)), /absence of/)
       }
     }
+  })
+
+  await t.test('follows rules records from the first genesis', async t => {
+    const sign = (record, keys) => signRecord(record, keys.map(i => createPrivateKey(readFileSync(join(dirname(genesisFile), `keys/rules${i}.key`)))))
+    const heir = generateKeyPairSync('ed25519')
+    const rotation = (number, fromHeight, finalHeight) => ({
+      chainId: genesis.chainId, genesisHash: '0x' + latest.header.raw.slice(46, 110), number, finalHeight, finalityKey: genesis.finalityKey,
+      sequencers: [...genesis.sequencers, { fromHeight, publicKey: publicHex(heir.publicKey) }]
+    })
+    const { height, hash } = latest.header
+    const byHeir = h => h.hash === hash ? { ...h, signature: '0x' + signWith(null, fromHex(hash), heir.privateKey).toString('hex') } : h
+    const revocation = sign(rotation(2, height, height - 1), [0, 2])
+    const cases = {
+      'a block of the new key': [null, { lies: { getRules: () => revocation, getHeader: byHeir } }],
+      'a rotation that is yet to come': [null, { lies: { getRules: () => sign(rotation(1, height + 9, 0), [0, 1]) } }],
+      'a block of the revoked key': [/not signed with/, { lies: { getRules: () => revocation } }],
+      'a record under the threshold': [/not signed with/, { lies: { getRules: () => sign(rotation(2, height, 0), [1, 1]), getHeader: byHeir } }],
+      'an older record than it was given': [/not signed with/, { verifier: { record: revocation }, lies: { getRules: () => sign(rotation(1, height + 9, 0), [0, 1]) } }],
+      'a key that the final height retires': [/record retires/, { block: height - 1, lies: { getRules: () => revocation } }],
+      'a key that a certificate retires': [/record retires/, { keys: null, block: 1, lies: { getRules: () => sign(rotation(1, 2, 0), [0, 1]) } }]
+    }
+    for (const [name, [reason, options]] of Object.entries(cases)) {
+      await t.test(name, async () => {
+        const { values, message } = await read(options)
+        if (reason) assert.match(message, reason)
+        else assert.deepEqual(values, ['0xaa'], message)
+      })
+    }
+    // The node's own program takes what this test signs, so both read the format alike.
+    const file = join(dir, 'record.json')
+    writeFileSync(file, JSON.stringify(revocation))
+    execFileSync(node.command[0], ['rules', 'show', file, '--genesis', genesisFile])
   })
 
   await t.test('takes a checkpoint for a certificate, but only for that block', async () => {

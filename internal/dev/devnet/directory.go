@@ -16,13 +16,14 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/seal"
 )
 
 // lockName also marks a directory as a devnet's, and so as safe for --fresh.
 const lockName = "devnet.lock"
 
 // contents is all that a devnet makes in its directory, and all that it removes.
-var contents = []string{"devnet.json", "join.toml", "nodes", "sequencer", "signers", "logs", "genesis.json"}
+var contents = []string{"devnet.json", "join.toml", "nodes", "sequencer", "signers", "logs", "keys", "genesis.json"}
 
 type directory struct {
 	root string
@@ -79,6 +80,9 @@ func (d *directory) network(cfg Config) (refchain.Network, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		now := uint64(time.Now().UnixMilli())
 		network.Genesis.Block0.TimeMs = now - min(now, cfg.History*uint64(cfg.Interval.Milliseconds()))
+		if network.Genesis.Rules, err = d.makeRulesKeys(); err != nil {
+			return network, err
+		}
 		return network, d.writeJSON("genesis.json", network.Genesis)
 	} else if err != nil {
 		return network, err
@@ -92,6 +96,22 @@ func (d *directory) network(cfg Config) (refchain.Network, error) {
 		return network, fmt.Errorf("the devnet in %s was made with another --seed: give that one, or discard it with --fresh", cfg.Dir)
 	}
 	return network, nil
+}
+
+// makeRulesKeys writes three, of which two must sign.
+func (d *directory) makeRulesKeys() (*chain.Rules, error) {
+	if err := errors.Join(os.RemoveAll(d.path("keys")), os.Mkdir(d.path("keys"), 0o700)); err != nil {
+		return nil, err
+	}
+	rules := &chain.Rules{Threshold: 2}
+	for i := range 3 {
+		key, err := seal.GenerateKey(d.path("keys", fmt.Sprintf("rules%d.key", i)))
+		if err != nil {
+			return nil, err
+		}
+		rules.Keys = append(rules.Keys, refchain.Public(key))
+	}
+	return rules, nil
 }
 
 func (d *directory) openLog(name string) (*os.File, error) {
