@@ -60,6 +60,11 @@ func sumAfter(text []byte, label string) (sum float64) {
 	return sum
 }
 
+// String words the bytes alone.
+func (u Use) String() string {
+	return fmt.Sprintf("read_mb=%.0f written_mb=%.0f", u.readBytes/1e6, u.writtenBytes/1e6)
+}
+
 // Since words the use over so many blocks, of so many writes in all.
 func (u Use) Since(before Use, blocks, writes int) string {
 	n := float64(blocks)

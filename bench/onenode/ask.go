@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/bench/rig"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
@@ -58,7 +59,7 @@ func (c *askCommand) Run() error {
 				a, err := node.State(context.Background(), api.Query{Keys: []chain.Bytes{q.Key}, Proof: q.Proof})
 				took, fault := time.Since(at), error(nil)
 				if err == nil && (q.Proof || random.IntN(checkOneIn) == 0) {
-					fault = known.check(node, q.Key, a)
+					fault = checkAnswer(known, node, q.Key, a)
 				}
 				mu.Lock()
 				times, wrong = append(times, took), cmp.Or(wrong, fault)
@@ -86,8 +87,8 @@ func (c *askCommand) Run() error {
 // checkOneIn plain answers are checked, since that takes the node a proof.
 const checkOneIn = 200
 
-// check holds an answer to the plan's root for its block.
-func (p plan) check(node *client.Client, key []byte, a api.Answer) error {
+// checkAnswer holds an answer to the plan's root for its block.
+func checkAnswer(p rig.Plan, node *client.Client, key []byte, a api.Answer) error {
 	proved := a
 	if a.Proofs == nil {
 		var err error

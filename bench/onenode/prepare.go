@@ -28,7 +28,6 @@ const (
 	defaultStateMB = 640
 	// A run may follow a losing branch of reorgBlocks, after forkAfter of its blocks.
 	forkAfter, reorgBlocks = 20, 20
-	planFile               = "plan.json"
 )
 
 var network = refchain.NewNetwork(1)
@@ -36,13 +35,6 @@ var network = refchain.NewNetwork(1)
 // oldBlocks have the writes of the reference history. Their bodies would have
 // been pruned, so none are made.
 var oldBlocks = refchain.Shape{Writes: refchain.History.Writes, Bursty: true}
-
-// plan is what a run needs to carry the chain on without a state of its own.
-type plan struct {
-	Workload refchain.Workload
-	Roots    []chain.Hash // of the blocks that follow
-	Losing   []chain.Hash // the roots of that branch
-}
 
 type prepareCommand struct {
 	Dir     string `arg:"" help:"If it has been prepared before, it only gets more full blocks, and a new future."`
@@ -88,12 +80,23 @@ func (c *prepareCommand) resume(store *blockstore.Store) (err error) {
 	return err
 }
 
-func readPlan(dir string) (p plan, _ error) {
-	encoded, err := os.ReadFile(filepath.Join(dir, planFile))
+func readPlan(dir string) (p rig.Plan, _ error) {
+	encoded, err := os.ReadFile(filepath.Join(dir, rig.PlanFile))
 	if err != nil {
 		return p, err
 	}
 	return p, json.Unmarshal(encoded, &p)
+}
+
+// adoptGenesis takes the genesis of a directory that the command scale has made.
+func adoptGenesis(dir string) error {
+	encoded, err := os.ReadFile(filepath.Join(dir, rig.GenesisFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err == nil {
+		network.Genesis, err = chain.ParseGenesis(encoded)
+	}
+	return err
 }
 
 func readHeaders(store *blockstore.Store) ([]*chain.Header, error) {
@@ -180,7 +183,7 @@ func (c *prepareCommand) extend(store *blockstore.Store, tree *statedb.Store, sh
 
 // writePlan applies the future to a copy of the state.
 func (c *prepareCommand) writePlan() error {
-	p, scratch := plan{Workload: c.workload}, filepath.Join(c.Dir, "scratch")
+	p, scratch := rig.Plan{Workload: c.workload}, filepath.Join(c.Dir, "scratch")
 	defer os.RemoveAll(scratch)
 	if err := rig.CopyDir(filepath.Join(scratch, node.StateDir), filepath.Join(c.Dir, node.StateDir)); err != nil {
 		return err
@@ -203,7 +206,7 @@ func (c *prepareCommand) writePlan() error {
 		return err
 	})
 	encoded, jsonErr := json.Marshal(p)
-	return errors.Join(err, jsonErr, os.WriteFile(filepath.Join(c.Dir, planFile), encoded, 0o644))
+	return errors.Join(err, jsonErr, os.WriteFile(filepath.Join(c.Dir, rig.PlanFile), encoded, 0o644))
 }
 
 // rootsOf applies a workload's next full blocks.

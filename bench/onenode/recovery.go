@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/bench/diskuse"
 	"github.com/tessel-network/tessel/bench/rig"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -22,12 +23,12 @@ func (c *runCommand) reorg() error {
 		return fmt.Errorf("--reorg needs --warmup %d", forkAfter)
 	}
 	n := c.others
-	winning, fork := n.plan, len(n.headers)
+	winning, fork := n.Plan, len(n.headers)
 	n.Workload, n.Roots = n.Workload.Fork(1), n.Losing
 	if err := c.publish(reorgBlocks); err != nil {
 		return err
 	}
-	n.plan, n.headers = winning, n.headers[:fork]
+	n.Plan, n.headers = winning, n.headers[:fork]
 	branch := make([]*seal.Sealed, reorgBlocks+1)
 	for i := range branch {
 		var err error
@@ -57,19 +58,41 @@ func (c *runCommand) restart() (err error) {
 		return nil
 	}
 	c.kill()
-	start, live := time.Now(), make(chan error, 1)
-	if err := c.startNode(); err != nil {
-		return err
-	}
-	go func() {
-		err := c.await(func(s api.Status) bool { return s.State == api.Live })
-		fmt.Printf("restart s=%.2f cpu_s=%.2f\n", time.Since(start).Seconds(), rig.CPU(c.pid).Seconds())
-		live <- err
-	}()
-	for c.next = start.Add(c.Interval); len(live) == 0 && err == nil; {
+	killed, live := c.others.head().Height, make(chan error, 1)
+	go func() { live <- c.timeReturn(killed) }()
+	for c.next = time.Now().Add(c.Interval); len(live) == 0 && err == nil; {
 		err = c.publish(1)
 	}
 	return errors.Join(err, <-live)
+}
+
+// timeReturn starts a node that was killed at a height, once it has been away.
+func (c *runCommand) timeReturn(killed uint64) error {
+	time.Sleep(c.Away)
+	if c.Cold {
+		if err := diskuse.DropCache(c.dataDir); err != nil {
+			return err
+		}
+	}
+	start := time.Now()
+	if err := c.startNode(); err != nil {
+		return err
+	}
+	costs := func() string {
+		return fmt.Sprintf("s=%.2f cpu_s=%.2f %s", time.Since(start).Seconds(), rig.CPU(c.pid).Seconds(), diskuse.Of(c.pid))
+	}
+	var opened, last api.Status
+	err := c.await(func(s api.Status) bool {
+		if opened.State == "" {
+			opened = s
+			fmt.Printf("opened %s blocks_lost=%d\n", costs(), killed-s.Head.Height)
+		}
+		last = s
+		// A node may be live with a head that is some seconds old.
+		return s.State == api.Live && s.Head.Height+1 >= c.others.nodes[0].Status().Head.Height
+	})
+	fmt.Printf("restart %s blocks=%d peak_rss_mb=%d\n", costs(), last.Head.Height-opened.Head.Height, rig.PeakResidentBytes(c.pid)/1e6)
+	return err
 }
 
 func (c *runCommand) await(reached func(api.Status) bool) error {

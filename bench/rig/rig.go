@@ -42,7 +42,7 @@ func PeakResidentBytes(pid int) (bytes int) {
 	return bytes << 10
 }
 
-var stateLogs = []string{".extents", ".values", ".history"}
+var stateLogs = []string{".extents", ".values", ".history", ".pages", ".mirror"}
 
 // CopyDir links the state's segments, which no later run writes to, and copies the rest.
 func CopyDir(to, from string) error {
@@ -58,6 +58,16 @@ func CopyDir(to, from string) error {
 		}
 		return vfs.Copy(vfs.Default, source, target)
 	})
+}
+
+// These are in a data directory that onenode can run on.
+const PlanFile, GenesisFile = "plan.json", "genesis.json"
+
+// Plan is what is needed to carry on the chain in a data directory, without a state.
+type Plan struct {
+	Workload refchain.Workload
+	Roots    []chain.Hash // of the blocks that follow
+	Losing   []chain.Hash // the roots of a branch that onenode knows how to make
 }
 
 // Generate makes a workload's next blocks, side by side.

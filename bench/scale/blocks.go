@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"path/filepath"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
@@ -43,6 +44,10 @@ func (p *plan) clone(dataDir string, blocks int, pace Pace) error {
 		return fmt.Errorf("the roots of only %d blocks are known", len(p.Roots))
 	}
 	if err := rig.CopyDir(dataDir, p.seed()); err != nil {
+		return err
+	}
+	rest := rig.Plan{Workload: *p.after(uint64(blocks)), Roots: p.Roots[blocks:]}
+	if err := errors.Join(writeJSON(filepath.Join(dataDir, rig.PlanFile), rest), writeJSON(filepath.Join(dataDir, rig.GenesisFile), p.genesis)); err != nil {
 		return err
 	}
 	return p.withBlocks(dataDir, func(s *blockstore.Store) error {

@@ -26,6 +26,7 @@ type makeCommand struct {
 	Dir      string `arg:"" help:"A new directory."`
 	Keys     uint32 `default:"7812500" help:"A key and its value have 128 bytes on average. Making them takes 8 bytes of memory each."`
 	MemoryMB int    `name:"memory-mb" default:"3000" help:"For the state."`
+	Age      uint64 `help:"Full blocks that first write random keys again, unchanged. They leave the tree and its checkpoints as after so long at the tip."`
 }
 
 // Run imports the state chunk by chunk, as a node does that joins, so no other copy of it is ever on disk.
@@ -39,7 +40,10 @@ func (c *makeCommand) Run() error {
 	p.genesis.Sequencers[0].FromHeight = firstHeight + 1
 	base := p.genesis.Block().Header.Ref()
 	err := p.withState(p.seed(), c.MemoryMB, func(s *statedb.Store) error {
-		if err := state.importInto(s); err != nil {
+		if err := state.importInto(s, firstHeight-c.Age); err != nil {
+			return err
+		}
+		if err := c.age(s); err != nil {
 			return err
 		}
 		if err := s.FinishImport(context.Background(), statedb.Each(), base, state.root(), base); err != nil {
@@ -55,6 +59,34 @@ func (c *makeCommand) Run() error {
 				Base: base, FetchedUnder: base, Applied: firstHeight, Start: firstHeight, History: new(uint64)},
 		})
 	}))
+}
+
+// age rolls an import forward to the genesis. It saves the tree about as often as a node at the tip does.
+func (c *makeCommand) age(s *statedb.Store) error {
+	const blocksPerCheckpoint = 70
+	for height := firstHeight - c.Age; height < firstHeight; {
+		blocks := make([]statedb.Block, min(blocksPerCheckpoint, firstHeight-height))
+		inParallel(len(blocks), func(i int) {
+			blocks[i].Ref.Height = height + 1 + uint64(i)
+			blocks[i].Diff = c.rewrites(blocks[i].Ref.Height)
+		})
+		height += uint64(len(blocks))
+		if err := s.RollImport(context.Background(), statedb.Each(blocks...), height); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rewrites takes one key from each of as many ranges as a full block has writes.
+func (c *makeCommand) rewrites(seed uint64) *chain.Diff {
+	random, numbers := rand.New(rand.NewPCG(seed, 0)), make([]uint32, refchain.Full.Writes)
+	for i := range numbers {
+		each := c.Keys / uint32(len(numbers))
+		numbers[i] = uint32(i)*each + random.Uint32N(each)
+	}
+	entries, _ := entriesOf(numbers)
+	return chain.NewDiff(slices.Collect(chain.WritesOf(entries)))
 }
 
 // madeState has the reference workload's first keys, in chunks of one depth. It keeps only their numbers.
@@ -126,10 +158,10 @@ func entriesOf(numbers []uint32) (entries []byte, size int) {
 	return entries, size
 }
 
-func (s *madeState) importInto(store *statedb.Store) (failed error) {
+func (s *madeState) importInto(store *statedb.Store, height uint64) (failed error) {
 	var importing sync.Mutex
 	inParallel(len(s.numbers), func(i int) {
-		c := &proof.Chunk{Height: firstHeight, Prefix: proof.Prefix{Bits: uint64(i) << (64 - s.depth), Len: uint8(s.depth)}}
+		c := &proof.Chunk{Height: height, Prefix: proof.Prefix{Bits: uint64(i) << (64 - s.depth), Len: uint8(s.depth)}}
 		for below := s.depth - 1; below >= 0; below-- {
 			c.Siblings = append(c.Siblings, s.hashes[(len(s.numbers)+i)>>below^1])
 		}

@@ -124,7 +124,7 @@ func (b budget) sweepDebt(root totals, p *pass, valueBytes int64) int64 {
 	// Keys that are written again and again, and a budget that has shrunk, leave more than that.
 	excess := min(max(float64(2*int64(root.waiting)*perLeaf)/float64(root.extentBytes+1), 1), 2)
 	pace := max(float64(perLeaf)*excess*excess, min(float64(perLeaf)*(0.5+2.5*b.reserveUsed(root)), float64(b.maxSweepPerLeaf)))
-	debt := max(int64(float64(p.addedLeaves.Load())*pace), valueBytes*sweepPerValueByte)
+	debt := max(int64(float64(p.addedLeaves.Load())*pace), valueBytes*sweepPerValueByte/modelDivisor)
 	// A page that could not wait leaves garbage in the middle of the log, which only the sweep reaches.
 	if hasMuchGarbage(root, p.logs[extentLog].end.Load()) {
 		debt += 4 * p.overflowBytes.Load()
@@ -149,7 +149,7 @@ const maxRestingReserve = 0.6
 func (b budget) mayRest(v *version) bool {
 	values := int64(v.ends[valueLog] - min(v.oldest[valueLog], v.ends[valueLog]))
 	return v.oldest[pageLog] == noAddress && b.reserveUsed(v.totals) < maxRestingReserve &&
-		values < v.extentBytes/sweepPerValueByte && !hasMuchGarbage(v.totals, v.ends[extentLog])
+		values/modelDivisor < v.extentBytes/sweepPerValueByte && !hasMuchGarbage(v.totals, v.ends[extentLog])
 }
 
 // pageFloor keeps the page log to about four times the index, a little at a time.
