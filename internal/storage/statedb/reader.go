@@ -61,23 +61,27 @@ type check struct {
 
 var readers = sync.Pool{New: func() any { return new(reader) }}
 
-func (d *disk) newReader(p past) *reader {
-	r := readers.Get().(*reader)
+func (d *disk) newReader(p past) *reader { return d.reuse(readers.Get().(*reader), p) }
+
+func (d *disk) reuse(r *reader, p past) *reader {
 	r.disk, r.past, r.rootHash, r.scanning, r.err = d, p, chain.Hash{}, false, nil
 	r.circuit.reset()
 	r.space.reset()
 	return r
 }
 
-// A reader gives its memory back if it has cut a chunk, or has needed more than maxPooledParts. The pool keeps one for each thread, outside any budget.
+// A reader gives its memory back if it has needed more than maxPooledParts. The pool keeps one for each thread, outside any budget.
 const maxPooledParts = 1 << 14
 
 func (r *reader) release() {
-	if cap(r.parts) > maxPooledParts || r.listed != nil {
-		return
+	if cap(r.parts) <= maxPooledParts {
+		r.forget()
+		readers.Put(r)
 	}
+}
+
+func (r *reader) forget() {
 	r.disk, r.past, r.view, r.step, r.parts, r.checks = nil, nil, nil, readStep{}, emptied(r.parts), r.checks[:0]
-	readers.Put(r)
 }
 
 // failed keeps the first error. What could not be read looks empty.

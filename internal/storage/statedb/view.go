@@ -193,8 +193,9 @@ func (v *View) Export(prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {
 	if !prefix.Valid() {
 		return nil, fmt.Errorf("malformed prefix %s", prefix)
 	}
-	r := v.store.disk.newReader(v.past)
-	defer r.release()
+	cutters := &v.store.cutters
+	r := v.store.disk.reuse(cutters.take(), v.past)
+	defer cutters.put(r, v.store.writer.budget.cutterBytes())
 	r.view, r.step = v, v.step(prefix)
 	e := exporter{reader: r, prefix: prefix, maxBytes: min(maxBytes, proof.MaxChunkBytes)}
 	c, first := r.root(v.tree), pathAt(prefix.Bits)
