@@ -52,6 +52,7 @@ type trees struct {
 	*disk
 	heap      *heap
 	preloaded []want // records of the page log, by address
+	stretch   *want  // of the page log, with many records that may be wanted; may be nil
 	stock     *stock // nil if several goroutines use it
 	scratch   *arena // for the pages of nodes outside the heap; may be nil
 }
@@ -201,7 +202,7 @@ func (t trees) load(n *node, depth uint8) (*node, error) {
 	}
 	switch record[0] { // a page starts with the high byte of an address
 	case deltaTag:
-		return t.replay(n, depth, record)
+		return new(replayer).replay(t, n, depth, record)
 	case innerTag:
 		loaded, _ := t.decode(record, depth)
 		return loaded, nil
@@ -222,7 +223,7 @@ func (t trees) recordOf(stored *node) ([]byte, error) {
 func (t trees) preload(nodes []*node, space *arena) trees {
 	var wants []want
 	for i, n := range nodes {
-		if n.stored && (i == 0 || n != nodes[i-1]) {
+		if n.stored && (i == 0 || n != nodes[i-1]) && !t.inStretch(pointerIn(n.data)) {
 			wants = append(wants, want{at: pointerIn(n.data).At, size: int(pointerIn(n.data).Size)})
 		}
 	}
@@ -234,7 +235,35 @@ func (t trees) preload(nodes []*node, space *arena) trees {
 	return t
 }
 
+// maxStretchBytes is more than enough for a disk's sequential rate.
+const maxStretchBytes = 2 << 20
+
+// readAhead reads all of a stored subtree at once, if it lies together, as a checkpoint leaves it, and is not part of
+// one that has been read so. It takes all of some space. If it fails, load will say why.
+func (t trees) readAhead(n *node, space *arena) trees {
+	top := pointerIn(n.data)
+	start, end := n.oldest[pageLog], top.At+uint64(top.Size)
+	if t.stretch != nil || start >= top.At || end-start > uint64(min(2*t.limits.indexBytes(n.totals), maxStretchBytes)) {
+		return t
+	}
+	space.reset()
+	wants := []want{{at: start, size: int(end - start)}}
+	if file, err := t.logs[pageLog].find(top.At); err == nil && file.start <= start && t.readAll(pageLog, wants, space) == nil {
+		t.stretch = &wants[0]
+	}
+	return t
+}
+
+func (t trees) inStretch(p pointer) bool {
+	return t.stretch != nil && t.stretch.at <= p.At && p.At+uint64(p.Size) <= t.stretch.at+uint64(t.stretch.size)
+}
+
 func (t trees) preloadedRecord(p pointer) []byte {
+	if t.inStretch(p) {
+		if record := t.stretch.data[p.At-t.stretch.at:][:p.Size]; checksum(record) == p.Sum {
+			return record
+		}
+	}
 	i, found := slices.BinarySearchFunc(t.preloaded, p.At, func(w want, at uint64) int { return cmp.Compare(w.at, at) })
 	if found && checksum(t.preloaded[i].data) == p.Sum {
 		return t.preloaded[i].data
@@ -313,6 +342,11 @@ func (g growth) isDone(n *node) bool {
 func (t trees) grow(n *node, depth uint8, bytes int64, g growth) (*node, error) {
 	if bytes <= 0 || g.isDone(n) {
 		return n, nil
+	}
+	if n.stored && depth%recordLevels == 0 && !g.innerOnly && bytes >= t.limits.indexBytes(n.totals) {
+		r := t.newReader(nil)
+		defer r.release()
+		t = t.readAhead(n, &r.space)
 	}
 	loaded, err := t.load(n, depth)
 	if err != nil {

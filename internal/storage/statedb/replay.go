@@ -3,11 +3,14 @@ package statedb
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/prefetch"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -29,25 +32,31 @@ func (c *redone) pageDepth() byte { return c.bytes[9] }
 func (c *redone) leaf() *leaf     { return &recordsIn[leaf](c.bytes[writeBytes-leafBytes:])[0] }
 
 // replayer makes a shard of its last whole copy and all the changes since. It copies each page once.
+// It keeps its scratch memory for the next shard.
 type replayer struct {
 	*reader
-	spaces [proof.MaxPrefixBits/recordLevels + 1]arena
-	owed   []owed
-	writes []*leaf
-	leaves []leaf
+	loadAll bool // or else the parts that have not changed stay stored
+
+	deltaSpace       arena
+	stretchSpace     arena
+	spaces           [proof.MaxPrefixBits/recordLevels + 1]arena
+	changes, scratch []redone
+	owed             []owed
+	writes           []*leaf
+	leaves           []leaf
 }
 
-// replay loads a stored node whose record is a delta. Parts that have not changed stay stored.
-func (t trees) replay(n *node, depth uint8, record []byte) (_ *node, err error) {
+// replay loads a stored node whose record is a delta.
+func (r *replayer) replay(t trees, n *node, depth uint8, record []byte) (_ *node, err error) {
 	var deltas [][]byte
-	whole, size := &node{totals: totals{stored: true}}, 0
-	for record[0] == deltaTag {
+	whole, size := &node{totals: n.totals}, 0
+	for r.deltaSpace.reset(); record[0] == deltaTag; {
 		deltas, whole.data, size = append(deltas, record[deltaHeaderBytes:]), record[1:deltaHeaderBytes], size+len(record)
-		if record, err = t.pageRecord(pointerIn(whole.data)); err != nil {
+		if record, err = t.preload([]*node{whole}, &r.deltaSpace).recordOf(whole); err != nil {
 			return nil, err
 		}
 	}
-	writes, pages := make([]redone, 0, size/writeBytes), []redone(nil)
+	writes, pages := slices.Grow(r.changes[:0], size/writeBytes), []redone(nil)
 	for _, rest := range slices.Backward(deltas) {
 		for len(rest) > 0 {
 			c := redone{bytes: rest[:min(writeBytes, len(rest))]}
@@ -60,9 +69,10 @@ func (t trees) replay(n *node, depth uint8, record []byte) (_ *node, err error) 
 			writes, rest = append(writes, c), rest[len(c.bytes):]
 		}
 	}
-	r, at := replayer{reader: t.newReader(nil)}, proof.Prefix{Bits: writes[0].bits, Len: proof.MaxPrefixBits}.Truncate(depth)
+	r.reader, r.changes, r.scratch, r.owed = t.newReader(nil), writes, slices.Grow(r.scratch[:0], len(writes))[:len(writes)], r.owed[:0]
 	defer r.release()
-	next, _ := r.subtree(t, whole, at, writes, make([]redone, len(writes)), pages)
+	at := proof.Prefix{Bits: writes[0].bits, Len: proof.MaxPrefixBits}.Truncate(depth)
+	next, _ := r.subtree(t, whole, at, writes, r.scratch, pages)
 	if err := r.finish(); err != nil {
 		return nil, err
 	}
@@ -80,18 +90,23 @@ func (r *replayer) subtree(t trees, old *node, at proof.Prefix, changes, scratch
 	if len(changes) == 0 || r.err != nil {
 		if old == nil { // only after an error
 			old = t.emptyNode(at.Len)
+		} else if r.loadAll && r.err == nil {
+			old, _ = t.grow(old, at.Len, math.MaxInt64, growth{}) // what cannot be read is tried again, and reported then
 		}
 		return old, r.given(&old.hash, old.keys)
 	}
 	var oldPage page
 	if old != nil && old.stored {
+		if r.loadAll {
+			t = t.readAhead(old, &r.stretchSpace)
+		}
 		record, err := t.recordOf(old)
 		if r.failed(err) {
 			return t.emptyNode(at.Len), cell{}
 		}
 		if old, oldPage = nil, record; record[0] == innerTag {
 			old, _ = t.decode(record, at.Len)
-			if t.preloaded = nil; len(changes) >= 1<<recordLevels {
+			if t.preloaded = nil; r.loadAll || len(changes) >= 1<<recordLevels {
 				t = t.preload(appendBelow(nil, old, recordLevels), r.spaceAt(at.Len))
 			}
 		}
@@ -133,6 +148,9 @@ func partitioned(changes, scratch []redone, depth uint8) [2][]redone {
 }
 
 func (r *replayer) page(t trees, old page, at proof.Prefix, changes []redone) (*node, cell) {
+	for i := range changes {
+		prefetch.Bytes(changes[i].bytes) // each is in another delta
+	}
 	for i, c := range slices.Backward(changes) {
 		if c.isPage() {
 			old, changes = c.bytes[pageChangeBytes:], changes[i+1:]
@@ -175,22 +193,19 @@ func (t trees) replayed(root *node, memoryBytes int64, goroutines int) (*node, e
 	var all errgroup.Group
 	var first error
 	all.SetLimit(goroutines)
-	memoryBytes -= t.limits.skeletonBytes(root.totals)
+	var room atomic.Int64
+	room.Store(memoryBytes - t.limits.skeletonBytes(root.totals))
+	replayers := make(chan *replayer, goroutines)
+	for range goroutines {
+		replayers <- new(replayer)
+	}
 	for i := range shards {
-		s, in := &shards[i], t
-		if memoryBytes -= t.limits.indexBytes(s.totals) - t.limits.skeletonBytes(s.totals); memoryBytes < 0 {
-			in = t.aside()
-		}
+		s := &shards[i]
 		next[s.node] = &s.node
 		replay := func() error {
-			record, err := t.recordOf(s.node)
-			if err != nil || record[0] != deltaTag {
-				return err
-			}
-			n, err := in.replay(s.node, s.at.Len, record)
-			if err == nil && in.heap == nil {
-				n, _ = t.decode(t.encode(nil, n, s.at.Len, s.at.Len), s.at.Len)
-			}
+			r := <-replayers
+			defer func() { replayers <- r }()
+			n, err := r.replayWithin(t, *s, &room)
 			s.node = cmp.Or(n, s.node)
 			return err
 		}
@@ -209,4 +224,27 @@ func (t trees) replayed(root *node, memoryBytes int64, goroutines int) (*node, e
 		return t.withChildren(n, [2]*node{rebuild(n.child[0], depth+1), rebuild(n.child[1], depth+1)}, depth)
 	}
 	return rebuild(root, 0), cmp.Or(t.flush(), first)
+}
+
+// replayWithin returns nil for a shard that has no deltas. It takes from some room what the shard has beyond its skeleton.
+func (r *replayer) replayWithin(t trees, s shard, room *atomic.Int64) (*node, error) {
+	skeleton, estimate := t.limits.skeletonBytes(s.totals), t.limits.indexBytes(s.totals)
+	r.loadAll = room.Add(skeleton-estimate) >= 0
+	record, err := t.recordOf(s.node)
+	if err != nil || record[0] != deltaTag {
+		return nil, err
+	}
+	if !r.loadAll {
+		room.Add(estimate - skeleton)
+		n, err := r.replay(t.aside(), s.node, s.at.Len, record)
+		if err == nil {
+			n, _ = t.decode(t.encode(nil, n, s.at.Len, s.at.Len), s.at.Len)
+		}
+		return n, err
+	}
+	n, err := r.replay(t, s.node, s.at.Len, record)
+	if err == nil {
+		room.Add(estimate - n.memoryBytes) // the estimate is high once buckets have grown
+	}
+	return n, err
 }
