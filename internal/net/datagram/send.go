@@ -295,7 +295,7 @@ func (l *Link) next(now time.Duration, class Class) (m *message, creditAt time.D
 		return nil, never
 	}
 	if !l.route.direct() && l.carrier.TunnelBacklog() > s.tunnelRoom() {
-		// Nothing says when the stream has drained, so it is asked ever less often.
+		// A slow stream is asked ever less often. A quick one need not wait for that; see TunnelDrained.
 		s.fullSince = min(s.fullSince, now)
 		return nil, now + min(paceTick+(now-s.fullSince)/2, heldDelay)
 	}
@@ -304,6 +304,14 @@ func (l *Link) next(now time.Duration, class Class) (m *message, creditAt time.D
 		return l.nextHistory(now)
 	}
 	return l.nextTip(now)
+}
+
+// TunnelDrained says that the tunnel's stream has taken all that waited. Without it
+// a tunnel carries at most maxTunnelBacklog in each paceTick, which is half a gigabit.
+func (l *Link) TunnelDrained() {
+	if l.out.fullSince != never && l.out.tunnelRoom() > 0 {
+		l.touch()
+	}
 }
 
 // tunnelRoom is how many bytes may wait in the tunnel's stream, where they cannot be recalled.

@@ -242,7 +242,7 @@ func (k *carrier) Stream(m wire.Message) {
 }
 
 // TunnelBacklog implements datagram.Carrier.
-func (k *carrier) TunnelBacklog() int { return k.conn.streams[wire.Live].queued() }
+func (k *carrier) TunnelBacklog() int { return k.conn.streams[wire.Live].watchQueued() }
 
 // wireBytes is the session's and the datagrams' together. It belongs to the turn.
 func (c *conn) wireBytes() (in, out uint64) {

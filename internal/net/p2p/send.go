@@ -30,6 +30,9 @@ const batchBytes = 4 << 10
 // handedBytes is how much of an answer is given to quic-go at a time.
 const handedBytes = 16 << 10
 
+// watchedBytes in a stream are worth a turn to say that they have left.
+const watchedBytes = 32 << 10
+
 // sendQueue is what waits for one outgoing stream.
 type sendQueue struct {
 	conn    *conn
@@ -46,6 +49,7 @@ type sendQueue struct {
 	waiting  []outgoing
 	bytes    int // waiting or being written
 	finished bool
+	watched  bool // the connection's link is to be told when it has drained
 }
 
 type outgoing struct {
@@ -184,6 +188,24 @@ func (l *sendQueue) queued() int {
 	return l.bytes
 }
 
+// watchQueued is queued for a link that has more to send.
+func (l *sendQueue) watchQueued() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.watched = l.watched || l.bytes > watchedBytes
+	return l.bytes
+}
+
+// drained reports, once, that a stream which was watched has emptied.
+func (l *sendQueue) drained() (drained bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if drained = l.watched && l.bytes == 0; drained {
+		l.watched = false
+	}
+	return drained
+}
+
 func (l *sendQueue) drop(match func(wire.Message) bool) {
 	l.dropEntries(func(o outgoing) bool { return match(o.message) })
 }
@@ -236,6 +258,9 @@ func (l *sendQueue) write() error {
 			continue
 		} else if finished {
 			return s.CloseWrite()
+		}
+		if l.drained() {
+			c.network.Call(c.carrier.link.TunnelDrained)
 		}
 		select {
 		case <-l.woken:
