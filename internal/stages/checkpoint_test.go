@@ -310,12 +310,8 @@ func TestANodePastItsCheckpointDoesNotSkipForAnOutage(t *testing.T) {
 	}
 }
 
-func TestANodeJustBelowFinalityWaitsLongerAndThenSkipsPastTheMissingBlock(t *testing.T) {
+func TestANodeJustBelowFinalitySkipsPastTheMissingBlock(t *testing.T) {
 	n, from, tip := away(t, 30)
-	n.sync(from, tip, 5*time.Minute)
-	if n.Status().Snapshot {
-		t.Fatal("it has skipped for what may be a slow link")
-	}
 	n.serveUntilSkip()
 	_, missing := n.MissingState()
 	at, chunk := from.chunk(56, missing[0])

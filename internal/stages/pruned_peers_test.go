@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -54,7 +53,7 @@ func TestASnapshotIsBegunAgainSoonOnceEveryPeerHasPrunedItsNextBlock(t *testing.
 	}
 }
 
-func TestAWaitThatShrinksAsFinalityMovesAwayIsNotBegunAgain(t *testing.T) {
+func TestAWaitIsNotBegunAgainAsFinalityMovesAway(t *testing.T) {
 	n, _, tip := away(t, 30)
 	began := n.now
 	for n.now.Sub(began) < 20*time.Second {
@@ -68,8 +67,7 @@ func TestAWaitThatShrinksAsFinalityMovesAwayIsNotBegunAgain(t *testing.T) {
 }
 
 // The limit is the time for which a node may be behind after its start, in the record that first showed this.
-func TestBugANodeWithASmallStateIdlesThoughEveryPeerHasPrunedItsNextBlock(t *testing.T) {
-	testmark.KnownBug(t, "B2021")
+func TestANodeDoesNotIdleOnceEveryPeerHasPrunedItsNextBlock(t *testing.T) {
 	n, from, tip := away(t, 100)
 	n.AskPeersWith(func(height uint64) bool { return height < n.firstBlock })
 	began := n.now

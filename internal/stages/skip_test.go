@@ -232,25 +232,6 @@ func TestAnOutageDoesNotCostASnapshot(t *testing.T) {
 	}
 }
 
-func TestEachSnapshotThatIsGivenUpBuysTheNextMoreTime(t *testing.T) {
-	n, from, tip := halfFetched(t)
-	wait := func() time.Duration {
-		began := n.env.Now()
-		for n.Status().SnapshotShare > 0 {
-			n.serve()
-		}
-		return n.env.Now().Sub(began)
-	}
-	first := wait()
-	for _, height := range []uint64{40, 50} {
-		n.certify(tip.at(height))
-		n.serveChunk(from)
-	}
-	if second := wait(); first > 35*time.Second || second < 50*time.Second {
-		t.Fatalf("it waited %v, and then %v", first, second)
-	}
-}
-
 func TestACheckpointThatContradictsWhatWasSkippedFromHalts(t *testing.T) {
 	n, _, tip := returning(t, stages.Config{}, false)
 	other := n.world.grow(tip.at(10), 80, everyTwoSeconds)
@@ -602,6 +583,19 @@ func TestANodeThatIsNotGainingGoesForTheStateIfThatComesSooner(t *testing.T) {
 	}
 }
 
+func TestAPrunedNodeThatIsNotGainingGoesForTheStateWithinThirtySeconds(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	k := newTrickle(t, 100)
+	k.config.History = 100
+	k.cutPower()
+	if !k.run(4*time.Second, 2000, 30*time.Second) {
+		t.Fatalf("it is still at block %d", k.Head().Height)
+	}
+	k.sync(k.from, k.tip, 2*time.Minute)
+	k.wantHead(k.tip)
+}
+
 func TestANodeKeepsItsStateIfNothingComesFasterThanItsBlocks(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
@@ -704,40 +698,6 @@ func TestAStalledDiskDoesNotCostANodeItsState(t *testing.T) {
 	}
 }
 
-// A full block takes 40 s on a link of 200 kbit/s, and 300 GB would take months.
-func TestALargeStateIsNotGivenUpForBlocksThatAreSlowToCome(t *testing.T) {
-	n, from, tip := away(t, 100)
-	n.size = 300 << 30
-	for _, b := range tip.at(61).after(56) {
-		n.sync(from, tip, 5*time.Minute)
-		n.push(b)
-		n.pass(stages.GatherTime)
-		if base := n.Status().Base; base.Height != 30 {
-			t.Fatalf("it fetched the state at %s", base)
-		}
-	}
-	n.sync(from, tip, 65*time.Minute)
-	n.wantHead(tip)
-}
-
-func TestEachStateThatIsGivenUpBuysTheNextMoreTime(t *testing.T) {
-	testmark.Slow(t)
-	n, from, tip := away(t, 100)
-	for _, least := range []time.Duration{25 * time.Second, 55 * time.Second, 115 * time.Second} {
-		began := n.env.Now()
-		n.serveUntilSkip()
-		if waited := n.env.Now().Sub(began); waited < least || waited > least+15*time.Second {
-			t.Fatalf("it waited %v, not %v", waited, least)
-		}
-		n.sync(from, tip, 20*time.Second)
-		n.wantHead(tip)
-		tip = n.world.grow(tip, 100)
-		from.push(tip.after(tip.Header.Height - 100)...)
-		n.firstBlock = tip.Header.Height - 10
-		n.certify(tip.at(tip.Header.Height - 5))
-	}
-}
-
 // A liar is first, and serves the state at an old certificate. It alone has the blocks that follow, and
 // sends one every 25 s, while the chain signs twelve. An empty disk would sync from the honest peer.
 func TestAPeerThatDripsOldBlocksDoesNotKeepANodeAtAnOldState(t *testing.T) {
@@ -761,17 +721,4 @@ func TestBelowItsCheckpointEvenALargeStateWaitsOnlyThirtySeconds(t *testing.T) {
 	}
 	n.sync(from, tip, time.Minute)
 	n.wantHead(tip)
-}
-
-func TestAWaitThatGrowsWithTheStateIsNotBegunAgain(t *testing.T) {
-	n, _, _ := away(t, 100)
-	began := n.env.Now()
-	for n.env.Now().Sub(began) < 20*time.Second {
-		n.serve()
-	}
-	n.size = 500 << 20
-	n.serveUntilSkip()
-	if waited := n.env.Now().Sub(began); waited < 50*time.Second || waited > 65*time.Second {
-		t.Fatalf("it waited %v, not a minute", waited)
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,6 +12,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // incomingDir is inside the state's directory. It holds a snapshot that is to
@@ -42,6 +44,15 @@ func asideOf(store *statedb.Store) *aside {
 		return &aside{p, store.Stats().DiskBytes}
 	}
 	return nil
+}
+
+// ShareWithout is how much of a state lies outside some prefixes, from 0 to 1.
+func ShareWithout(missing []proof.Prefix) float64 {
+	share := 1.0
+	for _, p := range missing {
+		share -= math.Ldexp(1, -int(min(p.Len, 63)))
+	}
+	return max(share, 0)
 }
 
 // Aside implements State.

@@ -125,6 +125,16 @@ func (d *OnDisk) KeepAside() error {
 	return d.FetchBeside()
 }
 
+// KeepDownload implements State. The room is ample if two whole states fit, since a kept download is not given up for room.
+func (d *OnDisk) KeepDownload() error {
+	imported, _ := d.Importing()
+	usage, err := d.options.FS.GetDiskUsage(d.options.Dir)
+	if d.using != topDir || (err == nil && float64(usage.AvailBytes)*ShareWithout(imported.Missing) < 2*float64(d.bytesIn(topDir))) {
+		return nil
+	}
+	return d.FetchBeside()
+}
+
 // FetchBeside implements State.
 func (d *OnDisk) FetchBeside() error {
 	d.swap.Lock()

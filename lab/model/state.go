@@ -240,6 +240,9 @@ func (s *State) Aside() (statedb.Progress, bool) { return statedb.Progress{}, fa
 // KeepAside does nothing, as no snapshot will come.
 func (s *State) KeepAside() error { return nil }
 
+// KeepDownload does nothing either.
+func (s *State) KeepDownload() error { return nil }
+
 // FetchBeside always fails.
 func (s *State) FetchBeside() error { return errNoSnapshots }
 

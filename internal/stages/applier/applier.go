@@ -86,7 +86,7 @@ type Applier struct {
 	forks                 forks
 	counters              Counters
 	refusedFork           chain.Ref // the last that canUndoTo has warned of
-	paused                bool
+	paused, yielding      bool
 	stalled               bool          // finality is far below the head
 	formerTip             *chain.Header // the best of the high-water mark at the start; may be nil
 }
@@ -163,7 +163,7 @@ func (a *Applier) Step() {
 	a.warnOfStall()
 	a.history.NoteHead()
 	a.history.Prune()
-	if a.paused {
+	if a.paused || a.yielding {
 		return
 	}
 
@@ -185,6 +185,9 @@ func (a *Applier) Step() {
 
 // Pause keeps the state where it is, while damage that the last job has met is being replaced. The head still follows.
 func (a *Applier) Pause(paused bool) { a.paused = paused }
+
+// Yield is Pause for a skip, which can begin only between two jobs.
+func (a *Applier) Yield(yielding bool) { a.yielding = yielding }
 
 // noteLeft tells readers of the blocks that a reorg from a former head has removed, if they cannot tell from Head.Recent, before and after.
 func (a *Applier) noteLeft(former *node, listedFrom uint64) {

@@ -116,6 +116,9 @@ func (h *History) SavedAbove() uint64 {
 	return view.FirstKept(h.start, h.kept, h.repairer.gaps, h.base.Height) - 1
 }
 
+// IsArchive reports that the node wants every block.
+func (h *History) IsArchive() bool { return h.config.Blocks == 0 }
+
 // Kept names the heights that have not been pruned.
 func (h *History) Kept() blockstore.Retention { return h.kept }
 

@@ -44,7 +44,8 @@ type Repairer struct {
 	payloads []storage.LostPayload
 	timeout  machine.Timer // runs while anything is wanted
 
-	base baseCheck
+	base    baseCheck
+	backlog *backlog // nil unless it is being sought
 
 	lookingAhead bool
 	reports      uint64
@@ -58,14 +59,21 @@ func (r *Repairer) WantedHeaders() *storage.LostHeaders { return r.headers }
 
 // WantedPayloads is the same for payloads.
 func (r *Repairer) WantedPayloads() []storage.LostPayload {
-	if base := r.base.wanted; base != nil && r.find(base.Header.Ref()) < 0 {
-		return append([]storage.LostPayload{*base}, r.payloads...)
+	wanted := r.payloads
+	if r.backlog != nil { // so the node has no state, and repairs nothing
+		wanted = r.backlog.wanted
 	}
-	return r.payloads
+	if base := r.base.wanted; base != nil && r.find(base.Header.Ref()) < 0 && r.backlog.find(base.Header.Ref()) < 0 {
+		return append([]storage.LostPayload{*base}, wanted...)
+	}
+	return wanted
 }
 
 // WantedParts is what is wanted of one block.
 func (r *Repairer) WantedParts(block chain.Ref) blockstore.Parts {
+	if i := r.backlog.find(block); i >= 0 {
+		return r.backlog.wanted[i].Parts | r.base.wantedParts(block)
+	}
 	if i := r.find(block); i >= 0 {
 		return r.payloads[i].Parts | r.base.wantedParts(block)
 	}
@@ -303,10 +311,10 @@ func (r *Repairer) TakeHeaders(headers []*chain.Header) (count int) {
 
 // TakePayload reports whether a put is wanted. If so, the caller must queue it.
 func (r *Repairer) TakePayload(put blockstore.Put) bool {
-	isBase := r.takeBase(put)
+	isBase, isBacklog := r.takeBase(put), r.takeBacklog(put)
 	i := r.find(put.Header.Ref())
 	if i < 0 {
-		return isBase
+		return isBase || isBacklog
 	}
 	r.payloads[i].Parts &^= put.Parts
 	if r.payloads[i].Parts == 0 {

@@ -35,16 +35,6 @@ const (
 	quickReplayBytes  = 1 << 20
 )
 
-// patienceFor is how long to wait before giving up a state of so many bytes: between once and twice
-// the time to fetch it again, so that it seldom changes as a snapshot grows.
-func patienceFor(stateBytes int64) time.Duration {
-	wait := skipTimeout
-	for int64(wait/time.Second) < stateBytes/downloadBytesPerSecond {
-		wait *= 2
-	}
-	return wait
-}
-
 // repair is what Recovery is doing about a damaged state.
 type repair struct {
 	awaited    uint64 // the height that finality must reach, or zero
@@ -59,9 +49,10 @@ type repair struct {
 	checked    chain.Ref // the last head before the verdict futile
 }
 
-func (r *Recovery) patienceForState() time.Duration {
+// repairWait is how long a repair waits for a source before it turns to a dearer one: about as long as fetching the state would take.
+func (r *Recovery) repairWait() time.Duration {
 	_, bytes := r.state.Work()
-	return patienceFor(bytes)
+	return max(skipTimeout, time.Duration(bytes/downloadBytesPerSecond)*time.Second)
 }
 
 // retryReads has the state read again now and then, while no peer supplies what read errors have hidden.
@@ -70,7 +61,7 @@ func (r *Recovery) retryReads() {
 	if k.timer != nil || !r.snapshot.Salvaging() || r.loop.StateBusy() || !errors.Is(r.state.Damage(), syscall.EIO) {
 		return
 	}
-	k.timer = r.loop.After(r.patienceForState(), func() {
+	k.timer = r.loop.After(r.repairWait(), func() {
 		if k.timer = nil; !r.loop.StateBusy() {
 			r.snapshot.SalvageAgain()
 		}

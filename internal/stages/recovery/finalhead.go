@@ -14,7 +14,7 @@ import (
 // awaitFinalHead holds up the next search until finality has reached a damaged state, or for long enough. It then goes on
 // until something has been seen that can replace the state: the node's own blocks, a file, a peer's state, or a download that has begun.
 func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
-	k, wait := &r.repair, r.patienceForState()
+	k, wait := &r.repair, r.repairWait()
 	k.awaited, k.waited, k.replayable, r.verdict = height, true, replayable, damaged
 	replaying := r.state.ReplayBegun()
 	unread := replayable && !r.offline && !replaying // a block may be bad though the scrub has not found it yet

@@ -13,14 +13,22 @@ import (
 // gaining on the chain, takes a sample of the recent state while it goes on with its blocks. It skips
 // only if that shows both that its link is not what holds the blocks up, and that the state would
 // come much sooner than they would. The goal is finality, or the last block that a snapshot needs.
+//
+// A node that is gaining, or that is its own limit, skips if the sample shows that its backlog is larger than the state.
 
 const (
-	// leastPeriod is the shortest time over which the blocks' pace is measured. It is otherwise the
-	// wait for one block, and doubles after each sample that changes nothing, up to longestPeriod.
-	leastPeriod   = 2 * time.Minute
-	longestPeriod = skipTimeout << maxDoublings
+	// leastPeriod is the shortest time over which the blocks' pace is measured. After each sample that
+	// changes nothing, and so has only taken a share of the link, the next is put off twice as long, up to maxBackoffs times.
+	leastPeriod = 15 * time.Second
+	maxBackoffs = 8
+	// An archive must fetch the blocks in any case, and so begins with a period of two minutes.
+	archiveBackoffs = 3
+	// Blocks that will all have come within leastGain are simply waited for.
+	leastGain = time.Minute
 	// sampleTime is how long the state is asked for.
-	sampleTime = 20 * time.Second
+	sampleTime = 10 * time.Second
+	// A backlog below leastBacklogBytes takes a minute or so, and is replayed however small the state is.
+	leastBacklogBytes = 1 << 30
 	// A node is gaining if its blocks come so many times as fast as they were signed. That is
 	// below the 1.5 with which promise 5 has it reach the tip.
 	gainingPace = 1.25
@@ -53,6 +61,7 @@ type pace struct {
 	began  time.Time
 	from   *blocktree.Node // the last whole block when the period or the sample began
 	blocks rate            // of the last period
+	heldUp bool            // by the node itself, in that period
 
 	samples int  // that have changed nothing
 	outrun  bool // the last has shown that the node should skip
@@ -73,7 +82,9 @@ func (r *Recovery) enter(phase pacePhase, d time.Duration) {
 func (r *Recovery) stopPacing() {
 	if p := &r.pace; p.phase != notPacing {
 		p.timer.Stop()
-		r.snapshot.EndSample()
+		if p.phase == sampling {
+			r.snapshot.EndSample()
+		}
 		*p = pace{samples: p.samples}
 	}
 }
@@ -101,45 +112,76 @@ func (r *Recovery) watchPace(target int) {
 	}
 	// The pace says nothing about peers if the node itself has held the download up.
 	if p.phase <= measuring && (r.saver.Busy() || r.window.Exhausted()) {
-		r.stopPacing()
-		return
+		if p.heldUp = true; !r.backlogOutweighs(lacking, 0) {
+			r.stopPacing()
+			return
+		}
 	}
 	if p.outrun || (p.phase != notPacing && !p.expired) {
 		return
 	}
 	switch p.phase {
 	case measuring:
-		if !r.cutOff() && r.isLosing() {
+		if r.endPeriod(); !r.cutOff() && r.worthASample(lacking) && r.rested() {
 			r.snapshot.BeginSample(r.finality.Runs()[target].Last)
 			p.from = r.lastWhole()
 			r.enter(sampling, sampleTime)
 			return
 		}
 	case sampling:
-		p.outrun = outruns(r.snapshot.EndSample(), r.lastWhole().BytesSince(p.from), p.blocks, lacking)
+		if s := r.snapshot.EndSample(); p.isLosing() {
+			p.outrun = outruns(s, r.lastWhole().BytesSince(p.from), p.blocks, lacking)
+		} else {
+			p.outrun = s.Share > 0 && r.backlogOutweighs(lacking, float64(s.Bytes)/s.Share)
+		}
 		if !p.outrun {
 			p.samples++
 			r.enter(draining, skipTimeout)
 		}
 		return
 	}
-	wait, _ := r.patience(r.saver.WholeHeight())
-	p.began, p.from = r.loop.Now(), r.lastWhole()
-	r.enter(measuring, min(max(wait, leastPeriod<<min(p.samples, maxDoublings)), longestPeriod))
+	p.began, p.from, p.heldUp = r.loop.Now(), r.lastWhole(), false
+	backoffs := p.samples
+	if r.history.IsArchive() {
+		backoffs += archiveBackoffs
+	}
+	r.enter(measuring, leastPeriod<<min(backoffs, maxBackoffs))
+}
+
+// backlogOutweighs reports that so many blocks are larger than the node's state, and than a size that a sample has shown.
+// It is false for a node that would have to fetch them all the same, or that keeps their states.
+func (r *Recovery) backlogOutweighs(blocks uint64, sampledBytes float64) bool {
+	if !r.head.HasState() || r.history.IsArchive() || r.applier.KeepsHistory() {
+		return false
+	}
+	_, own := r.state.Work()
+	return float64(blocks)*r.meanBlockBytes() > max(float64(own), sampledBytes, leastBacklogBytes)
 }
 
 func (r *Recovery) lastWhole() *blocktree.Node { return r.tree.BestAt(r.saver.WholeHeight()) }
 
-// isLosing ends a period, and reports whether blocks came in it, but hardly faster than they were signed.
-func (r *Recovery) isLosing() bool {
+// isLosing reports that peers sent the blocks of the last period hardly faster than they were signed.
+func (p *pace) isLosing() bool { return !p.heldUp && p.blocks.signed < gainingPace }
+
+// worthASample leaves it to the wait for the next block if peers have sent none.
+func (r *Recovery) worthASample(lacking uint64) bool {
+	p := &r.pace
+	if (p.blocks.blocks == 0 && !p.heldUp) || float64(lacking) < p.blocks.blocks*leastGain.Seconds() {
+		return false
+	}
+	return p.isLosing() || r.backlogOutweighs(lacking, 0)
+}
+
+// endPeriod notes what has come in it.
+func (r *Recovery) endPeriod() {
 	p, to := &r.pace, r.lastWhole()
 	if to.Height <= p.from.Height {
-		return false
+		p.blocks = rate{}
+		return
 	}
 	seconds := r.loop.Now().Sub(p.began).Seconds()
 	signed := float64(to.TimeMs-min(to.TimeMs, p.from.TimeMs)) / 1000
 	p.blocks = rate{float64(to.Height-p.from.Height) / seconds, float64(to.BytesSince(p.from)) / seconds, signed / seconds}
-	return p.blocks.signed < gainingPace
 }
 
 // outruns reports whether a sample, beside which some bytes of blocks have come, shows the state

@@ -67,7 +67,9 @@ type Recovery struct {
 	// needs that block is of no use. It is nil unless the node has just skipped.
 	skippedFrom *uint64
 	skipTimer   skipTimer
+	skipRest    skipRest
 	pace        pace
+	race        race
 	repair      repair
 	room        room
 	newFinality saver.Barrier // what the last search had not seen
@@ -192,6 +194,9 @@ func (r *Recovery) attempt() (run, done func()) {
 	}
 	if s.takeBack = r.keptStateIsDue(); s.takeBack { // any other verdict was on its replacement
 		s.verdict, s.stepBack, r.repair.kept = damaged, false, keptState{}
+	}
+	if r.race.won {
+		s.takeBack, r.race = true, race{}
 	}
 	if s.verdict == futile && r.head.Rebuilding() {
 		s.heardFrom = max(r.head.FormerBottom(), 1)

@@ -256,7 +256,11 @@ func (s *search) undoUnsaved() error {
 // clearForSnapshot sets the state aside, and leaves an import that could not be
 // finished without the block above a height.
 func (s *search) clearForSnapshot(height uint64) error {
-	if err := s.state.KeepAside(); err != nil {
+	leave := s.state.KeepAside
+	if imported, importing := s.state.Importing(); importing && s.progress.Final[0].First <= imported.Lowest && imported.Lowest <= height {
+		leave = s.state.KeepDownload
+	}
+	if err := leave(); err != nil {
 		return err
 	}
 	return s.leaveImport(height)

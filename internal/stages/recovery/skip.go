@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -11,54 +12,98 @@ import (
 // A node that has been away may find that every peer has pruned its next block.
 // If it has a checkpoint, whether above its head or below, it then skips ahead to a snapshot.
 // It keeps its blocks, and its old state until the new one has been checked, so until then a
-// restart takes it back to where it was. The blocks that it skips become a gap in its history.
-// pace.go has it do the same if its blocks do come, but far too slowly.
+// restart takes it back to where it was. So do the blocks, if they come after all: see race.go. Otherwise
+// they become a gap in its history. pace.go has it skip too if its blocks do come, but the state would be quicker.
+//
+// No wait depends on the size of the state. A slow link is told from a missing block by a sample of the state, and
+// peers that cause skip after skip are held back by a rest. See journal/coming-back.md.
 
 const (
-	// skipTimeout is how long the next block is waited for. What peers claim to
-	// hold does not count, as it costs nothing to claim.
+	// skipTimeout is how long the next block is waited for, whatever peers claim to hold.
 	skipTimeout = 30 * time.Second
-	// seekTime into that wait, the next block's header is asked for before all others.
+	// seekTime into that wait, the next block's header is asked for before all others. The search
+	// for other peers has had a few rounds by then, so the wait may end if all say that they have pruned the block.
 	seekTime = 10 * time.Second
-	// A node that has passed its checkpoint, and is at most nearBlocks below finality, more
-	// likely has a slow link than peers that have pruned so much. It waits for nearTimeout.
-	nearBlocks  = 64
-	nearTimeout = 10 * time.Minute
 	// A snapshot that lacks more than nearBlocks must get leastBlocks of them in each wait.
-	// That is more than are signed in skipTimeout, though not in a longer wait.
+	nearBlocks  = 64
 	leastBlocks = 16
 	// Peers prune whole stretches, so if a snapshot lacks only lateBlocks between others, those
 	// are more likely late. It waits twice as long.
 	lateBlocks = 4
-	// Giving up a snapshot, or a state that is past the checkpoint, loses work. So the node waits
-	// for as long as fetching that again would take, and a wait does not count if no peer was heard
-	// for outageTime, which is several polls of a quiet network. And each of a kind waits twice as
-	// long as the last, so that a slow link finishes in the end, and a peer that withholds
-	// blocks now and then gains ever less. Neither takes a wait beyond maxDoublings.
-	outageTime   = 15 * time.Second
-	maxDoublings = 7
+	// A wait does not count if no peer was heard for outageTime, which is several polls of a quiet network.
+	outageTime = 15 * time.Second
+	// proofBytes of state, for the awaited block and each that has come meanwhile, show that the link has room
+	// for it. A state that is no larger needs no such proof, as fetching it costs no more.
+	proofBytes = linkFactor * chain.MaxPayloadBytes
 )
 
 // skipTimer times the wait for the next block.
 type skipTimer struct {
-	timer    machine.Timer // nil unless the node is waiting, and could skip
-	whole    uint64        // the height up to which blocks were saved when it was set
-	began    time.Time
-	wait     time.Duration
-	overdue  bool // seekTime has passed
-	expired  bool
-	hasRoom  bool // for a second state, since it expired
-	heardAt  time.Time
-	restarts int // snapshots that have been given up
-	skips    int // states past the checkpoint that have been given up
+	timer       machine.Timer // nil unless the node is waiting, and could skip
+	whole       uint64        // the height up to which blocks were saved when it was set
+	began       time.Time
+	wait        time.Duration
+	overdue     bool // seekTime has passed
+	expired     bool
+	sampledFrom *uint64 // the same height when the sample began; nil unless one is being taken
+	hasRoom     bool    // for a second state, since the skip became due
+	heardAt     time.Time
 }
 
-func (k *skipTimer) stop() {
+// stopSkipTimer ends the wait.
+func (r *Recovery) stopSkipTimer() {
+	k := &r.skipTimer
 	if k.timer != nil {
 		k.timer.Stop()
 	}
-	k.timer, k.overdue, k.expired, k.hasRoom = nil, false, false, false
+	if k.sampledFrom != nil && r.pace.phase != sampling {
+		r.snapshot.EndSample()
+	}
+	k.timer, k.overdue, k.expired, k.sampledFrom, k.hasRoom = nil, false, false, nil, false
 }
+
+// skipRest keeps peers from having a node fetch states without end. Two in a row are free. Before each
+// further one, the node goes without for as long as all but the last have taken together. So the share of
+// its time that they take tends to nothing, and a node that is seldom away never waits.
+type skipRest struct {
+	began, ended time.Time // the last attempt, and its last chunk
+	imported     uint64    // bytes, at that chunk
+	fetching     bool      // no state has come of it yet
+	owed         time.Duration
+	timer        machine.Timer
+}
+
+// charge notes that an attempt begins. Each counts as at least seekTime.
+func (k *skipRest) charge(now time.Time) {
+	if !k.began.IsZero() {
+		k.owed += max(k.ended.Sub(k.began), seekTime)
+	}
+	k.began, k.ended = now, now
+}
+
+// watchRest follows the download of the last attempt.
+func (r *Recovery) watchRest() {
+	k := &r.skipRest
+	if imported := r.snapshot.BytesImported(); imported != k.imported {
+		if k.imported = imported; k.fetching {
+			k.ended = r.loop.Now()
+		}
+	}
+	k.fetching = k.fetching && !r.head.HasState()
+}
+
+// rested reports that the node may make another attempt. If not, it has a step follow when it may.
+func (r *Recovery) rested() bool {
+	k := &r.skipRest
+	left := k.ended.Add(k.owed).Sub(r.loop.Now())
+	if left > 0 && k.timer == nil {
+		k.timer = r.loop.After(left, func() { k.timer = nil })
+	}
+	return left <= 0
+}
+
+// AskPeersWith sets the function that says whether all peers claim to have pruned the block at a height.
+func (r *Recovery) AskPeersWith(pruned func(height uint64) bool) { r.allHavePruned = pruned }
 
 // nextBlockOverdue reports that the node will soon skip ahead, unless its next block comes.
 func (r *Recovery) nextBlockOverdue() bool { return r.skipTimer.overdue && r.head.HasState() }
@@ -78,13 +123,13 @@ func (r *Recovery) cutOff() bool { return r.loop.Now().Sub(r.skipTimer.heardAt) 
 func (r *Recovery) Heard() {
 	k, outage := &r.skipTimer, r.cutOff()
 	k.heardAt = r.loop.Now()
-	waiting, pacing := k.timer != nil && r.needsPeers(), r.pace.phase == measuring
+	waiting, pacing := k.timer != nil && r.needsPeers(), r.pace.phase == measuring || r.pace.phase == sampling
 	repairing := r.snapshot.Refilling() || r.snapshot.AwaitsLaterChunks() // so watchRepair has a timer to set
 	if !outage || (!waiting && !pacing && !repairing) {
 		return
 	}
 	if waiting {
-		k.stop()
+		r.stopSkipTimer()
 	}
 	if pacing {
 		r.stopPacing()
@@ -118,19 +163,20 @@ func (r *Recovery) skipTarget() int {
 // WatchNextBlock skips ahead once the next block has been awaited for long enough.
 func (r *Recovery) WatchNextBlock() {
 	k := &r.skipTimer
-	if r.head.HasState() && !k.expired {
+	if r.head.HasState() && !r.mayNeedRoom() {
 		r.room.lackingBytes = 0
 	}
+	r.watchRest()
 	target := r.skipTarget()
 	r.watchPace(target)
 	ownDelay := r.loop.StateBusy() || r.applier.Gathering() || r.saver.StalledFor(outageTime)
-	if r.pace.outrun && !r.loop.StateBusy() {
-		k.stop()
-		r.skipTo(target, r.saver.WholeHeight(), "the next blocks come too slowly to catch up with, and peers deliver the state much sooner, so the node will fetch that")
+	r.applier.Yield(r.pace.outrun && k.hasRoom)
+	if r.pace.outrun {
+		r.skipOnceIdle(target, "peers can deliver the state much sooner than the blocks that the node lacks, so it will fetch that")
 		return
 	}
 	if target < 0 || ownDelay || r.pace.crowdsOutBlocks() {
-		k.stop()
+		r.stopSkipTimer()
 		r.dropUnusedImport()
 		return
 	}
@@ -138,23 +184,67 @@ func (r *Recovery) WatchNextBlock() {
 	wait, least := r.patience(whole)
 	switch {
 	case k.timer == nil || whole < k.whole || whole >= k.whole+least:
+		if k.sampledFrom != nil { // in vain, and on a link that had little to spare
+			r.skipRest.charge(r.loop.Now())
+		}
 		k.whole, k.began = whole, r.loop.Now()
 		r.awaitNextBlock(wait)
-	case wait != k.wait: // as a snapshot grows, or finality moves away. The time that has passed still counts
+	case wait != k.wait: // the time that has passed still counts
 		r.awaitNextBlock(wait)
-	case k.expired && r.needsPeers() && r.cutOff():
+	case !k.expired && !(k.overdue && r.heedsClaims() && r.allHavePruned(whole+1)):
+	case r.needsPeers() && r.cutOff():
 		// The node is cut off, so no other snapshot would do better.
-	case k.expired && target > 0 && r.awaited > 0 && r.state.Head().Height >= r.finality.Checkpoint().Height:
+	case target > 0 && r.awaited > 0 && r.state.Head().Height >= r.finality.Checkpoint().Height:
 		// The state has outlived the blocks, and needs no header below the checkpoint.
-		k.stop()
+		r.stopSkipTimer()
 		r.finality.SkipTo(target)
-	case k.expired && r.head.HasState() && !k.hasRoom:
+	case r.head.HasState() && !k.hasRoom:
 		r.checkRoomToSkip()
-	case k.expired:
-		k.stop()
-		r.skipTo(target, whole, "no peer has sent the next block, so the node will fetch the state at a later one")
+	case r.needsPeers() && !r.snapshot.Refilling() && !(r.rested() && r.stateComes(target)):
+	default:
+		r.skipTo(target, "no peer has sent the next block, so the node will fetch the state at a later one")
 	}
 }
+
+// skipOnceIdle skips when there is room, and the job that is moving the state has ended.
+func (r *Recovery) skipOnceIdle(target int, why string) {
+	switch {
+	case r.head.HasState() && !r.skipTimer.hasRoom:
+		r.checkRoomToSkip()
+	case !r.loop.StateBusy():
+		r.skipTo(target, why)
+	}
+}
+
+// heedsClaims reports that the wait may end early on the peers' word. One honest peer that has the block outweighs
+// all others, and liars cost little: the old state is kept, and a snapshot must be small, and have no part of the node's own state.
+func (r *Recovery) heedsClaims() bool {
+	if r.allHavePruned == nil || r.skipTarget() != 0 {
+		return false
+	}
+	return r.pastCheckpoint() || (r.head.Importing() && r.isSmall() && r.history.CheckedHeight() < r.snapshot.Floor())
+}
+
+func (r *Recovery) isSmall() bool {
+	_, bytes := r.state.Work()
+	return bytes <= proofBytes
+}
+
+// stateComes reports that peers deliver the state, and faster than the awaited blocks. The first call begins to find that out.
+func (r *Recovery) stateComes(target int) bool {
+	if r.isSmall() {
+		return true
+	}
+	k, whole := &r.skipTimer, r.saver.WholeHeight()
+	if k.sampledFrom == nil {
+		k.sampledFrom = &whole
+		r.snapshot.BeginSample(r.finality.Runs()[target].Last)
+	}
+	s := r.snapshot.Sampled()
+	return s.Share == 1 || uint64(s.Bytes) >= proofBytes*(1+whole-min(whole, *k.sampledFrom))
+}
+
+func (r *Recovery) mayNeedRoom() bool { return r.skipTimer.overdue || r.pace.outrun }
 
 // checkRoomToSkip keeps a state in use for as long as no other would fit beside it.
 func (r *Recovery) checkRoomToSkip() {
@@ -166,14 +256,14 @@ func (r *Recovery) checkRoomToSkip() {
 	var err error
 	r.loop.Do(machine.Chore, machine.Cost{}, func() { lacking, err = r.state.MakeRoom() }, func() {
 		r.room.resting = false
-		r.skipTimer.hasRoom = r.loop.Succeeded(err) && r.skipTimer.expired && !r.awaitRoom(lacking)
+		r.skipTimer.hasRoom = r.loop.Succeeded(err) && r.mayNeedRoom() && !r.awaitRoom(lacking)
 	})
 }
 
 // awaitNextBlock sets the timer for a wait that has begun.
 func (r *Recovery) awaitNextBlock(wait time.Duration) {
 	k := &r.skipTimer
-	k.stop()
+	r.stopSkipTimer()
 	k.wait = wait
 	until := func(d time.Duration) time.Duration { return max(k.began.Add(d).Sub(r.loop.Now()), 0) }
 	k.timer = r.loop.After(until(seekTime), func() {
@@ -184,23 +274,13 @@ func (r *Recovery) awaitNextBlock(wait time.Duration) {
 
 // patience is how long to wait, and for how many blocks above a height.
 func (r *Recovery) patience(whole uint64) (wait time.Duration, blocks uint64) {
-	doublings := r.skipTimer.restarts
-	if r.pastCheckpoint() {
-		doublings = r.skipTimer.skips
-	}
-	wait = skipTimeout << min(doublings, maxDoublings)
-	if r.head.Importing() || r.pastCheckpoint() {
-		wait = max(wait, min(r.patienceForState(), skipTimeout<<maxDoublings))
-	}
 	switch {
 	case r.head.Importing() && r.snapshot.Height() > whole+nearBlocks:
-		return wait, leastBlocks
+		return skipTimeout, leastBlocks
 	case r.head.Importing() && r.lacksFewBlocks(whole):
-		return 2 * wait, 1
-	case r.pastCheckpoint() && r.saver.FinalRun().Last <= whole+nearBlocks:
-		return max(wait, nearTimeout), 1
+		return 2 * skipTimeout, 1
 	}
-	return wait, 1
+	return skipTimeout, 1
 }
 
 // lacksFewBlocks reports whether the snapshot lacks from one to lateBlocks of the blocks
@@ -222,19 +302,20 @@ func (r *Recovery) lacksFewBlocks(whole uint64) bool {
 }
 
 // skipTo gives up the state or snapshot in hand, for a snapshot in a run.
-func (r *Recovery) skipTo(target int, whole uint64, why string) {
+func (r *Recovery) skipTo(target int, why string) {
+	whole := r.saver.WholeHeight()
 	r.stopPacing()
+	r.stopSkipTimer()
+	r.applier.Yield(false)
 	if r.snapshot.Refilling() { // its sound parts do not need that block
 		r.giveUpRefill()
 		r.loop.React()
 		return
 	}
 	r.loop.Log.Warn(why, "height", whole+1)
-	if r.head.Importing() {
-		r.skipTimer.restarts++
-	} else if r.pastCheckpoint() {
-		r.skipTimer.skips++
-	}
+	r.skipRest.charge(r.loop.Now())
+	r.skipRest.fetching = true
+	r.beginRace(target, whole)
 	if lost := r.finality.Lost(); lost != nil {
 		whole = max(whole, lost.Last)
 	}

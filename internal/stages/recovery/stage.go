@@ -11,10 +11,10 @@ import (
 // Step finds a state that has been lost, gives up one that cannot go on, and lets the store drop what no recovery needs.
 func (r *Recovery) Step() {
 	r.keepLosingBlocks()
+	r.watchRace()
 	r.findState()
 	r.watchReplay()
 	r.WatchNextBlock()
-	r.watchPruning()
 	r.headers.SeekNext(r.nextBlockOverdue())
 	if r.head.Recovered() && !r.corrupt() { // a salvage takes long, and would hold up the start
 		r.snapshot.Salvage()

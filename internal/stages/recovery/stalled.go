@@ -48,7 +48,7 @@ func (r *Recovery) watchRepair() {
 	case k.expired:
 		r.giveUpRefill()
 	case waiting && k.timer == nil:
-		k.timer, k.progress = r.loop.After(r.patienceForState(), func() { k.expired = true }), progress
+		k.timer, k.progress = r.loop.After(r.repairWait(), func() { k.expired = true }), progress
 	}
 }
 

@@ -1,10 +1,10 @@
 package snapshot
 
 import (
-	"math"
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -26,8 +26,8 @@ type sample struct {
 	answered  bool
 }
 
-// BeginSample has the state asked for at a final height or later, though none is imported. No
-// chunk of a snapshot may be missing.
+// BeginSample has the state asked for at a final height or later, though none is imported. A
+// snapshot gets no chunks meanwhile.
 func (s *Syncer) BeginSample(minHeight uint64) {
 	s.sample = &sample{began: s.loop.Now(), minHeight: minHeight, missing: []proof.Prefix{{}}}
 }
@@ -43,15 +43,21 @@ func (s *Syncer) ProbeIsAnswered() bool { return s.sample != nil && s.sample.ans
 
 // EndSample stops the asking, and says what has come.
 func (s *Syncer) EndSample() Sample {
+	taken := s.Sampled()
+	s.sample = nil
+	return taken
+}
+
+// Sampled says what has come so far.
+func (s *Syncer) Sampled() Sample {
 	p := s.sample
 	if p == nil {
 		return Sample{}
 	}
-	s.sample = nil
 	if len(p.missing) > 0 {
 		p.Took = s.loop.Now().Sub(p.began)
 	}
-	p.Share = shareWithout(p.missing)
+	p.Share = storage.ShareWithout(p.missing)
 	return p.Sample
 }
 
@@ -63,15 +69,6 @@ func (p *sample) take(chunk *proof.Chunk, now time.Time) error {
 	p.missing, p.Took = statedb.Without(p.missing, chunk.Prefix), now.Sub(p.began)
 	p.Bytes, p.answered = p.Bytes+len(chunk.Entries), true
 	return nil
-}
-
-// shareWithout is how much of a state lies outside some prefixes.
-func shareWithout(missing []proof.Prefix) float64 {
-	share := 1.0
-	for _, p := range missing {
-		share -= math.Ldexp(1, -int(min(p.Len, 63)))
-	}
-	return max(share, 0)
 }
 
 func overlaps(prefixes []proof.Prefix, part proof.Prefix) bool {

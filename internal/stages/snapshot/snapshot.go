@@ -198,7 +198,7 @@ func (d *download) share() float64 {
 	if d.unchecked {
 		return 0
 	}
-	return shareWithout(d.Missing)
+	return storage.ShareWithout(d.Missing)
 }
 
 // describe says, for an operator, what the snapshot is doing. It is empty if there is none.

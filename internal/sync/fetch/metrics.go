@@ -18,5 +18,9 @@ type Status struct {
 
 // Status describes the download.
 func (f *Fetcher) Status() Status {
-	return Status{f.search.stuck, f.counters}
+	status := Status{f.search.stuck, f.counters}
+	if q := &f.search; status.Stuck == "" && f.lacksHolder() && q.unheld.what == "blocks" && !f.chain.Status().Snapshot {
+		status.Stuck = q.unheld.String() // though new headers keep coming
+	}
+	return status
 }

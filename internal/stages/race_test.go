@@ -1,0 +1,226 @@
+package stages_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+// largeStateBytes is what a node of these tests takes its state for. Peers have only the few keys of the test's world.
+const largeStateBytes = 300 << 30
+
+// skipLarge has peers answer a node's sample, and returns once it has begun to fetch a state anew.
+func (n *node) skipLarge(from *node) {
+	n.t.Helper()
+	for end := n.now.Add(time.Hour); !n.Status().Snapshot || n.Status().SnapshotShare > 0; n.serve() {
+		if _, missing := n.MissingState(); len(missing) > 0 && missing[0].Len == 0 {
+			at := n.world.blocks[n.Certificate().Block]
+			n.OfferChunk(at.ref(), wholeChunk(at), func(error) {})
+		}
+		if n.now.After(end) {
+			n.t.Fatal("it does not skip")
+		}
+	}
+	n.serveChunk(from)
+}
+
+func TestALargeStateIsSkippedAsSoonAsASmallOneIfPeersDeliverAnother(t *testing.T) {
+	t.Parallel()
+	for claims, limit := range map[bool]time.Duration{false: 40 * time.Second, true: 20 * time.Second} {
+		for _, blocks := range []int{30, 100} {
+			n, from, tip := away(t, blocks)
+			n.size = largeStateBytes
+			n.AskPeersWith(func(uint64) bool { return claims })
+			began := n.now
+			if n.skipLarge(from); n.now.Sub(began) > limit {
+				t.Errorf("%d blocks behind, it had its first chunk after %v", blocks, n.now.Sub(began))
+			}
+			n.sync(from, tip, 20*time.Second)
+			n.wantHead(tip)
+		}
+	}
+}
+
+// Its link brings a part of the state no sooner than a block, or nobody has a state.
+func TestALargeStateIsNotGivenUpForBlocksThatAreSlowToCome(t *testing.T) {
+	t.Parallel()
+	n, from, tip := away(t, 60)
+	n.size = largeStateBytes
+	for i, b := range tip.at(66).after(56) {
+		n.hear(tip, 5*time.Minute)
+		if i%2 == 0 {
+			n.serveChunk(from)
+		}
+		n.push(b)
+		n.pass(stages.GatherTime)
+		if n.wantHead(b); n.Status().Snapshot {
+			t.Fatal("it has skipped")
+		}
+	}
+}
+
+func TestBlocksThatComeDuringASkipTakeTheNodeBackIfThatIsQuicker(t *testing.T) {
+	t.Parallel()
+	for size, goesBack := range map[int64]bool{largeStateBytes: true, 0: false} {
+		n, from, tip := away(t, 100)
+		n.size = size
+		n.skipLarge(from)
+		n.firstBlock = 0
+		n.serve()
+		n.sync(from, tip, 20*time.Second)
+		n.wantState(tip)
+		if base := n.Status().Base.Height; (base == 30) != goesBack {
+			t.Errorf("with a state of %d bytes, its base is %d", size, base)
+		}
+		n.wantBlocks(tip, 31, tip.Header.Height)
+		n.wantOneState()
+	}
+}
+
+func TestBlocksDoNotTakeANodeBackWhileOneIsWithheld(t *testing.T) {
+	t.Parallel()
+	n, from, tip := away(t, 100)
+	n.size = largeStateBytes
+	n.skipLarge(from)
+	n.firstBlock, n.withheld[tip.at(120).ref()] = 0, true
+	if n.serve(); !n.Status().Snapshot || !slices.Equal(n.needs(), []uint64{120}) {
+		t.Fatalf("it is %s, and asks for %v", n.Status().Reason, n.needs())
+	}
+	n.sync(from, tip, 20*time.Second)
+	n.wantState(tip)
+}
+
+// interrupted is a new node that had three quarters of the state at block 20 when it was stopped, and has begun again at block 80.
+func interrupted(t *testing.T, free int64) (n, from *node, tip *block) {
+	w := newWorld()
+	tip = w.grow(w.genesis, 90, everyTwoSeconds)
+	from = source(t, w, tip)
+	n = start(t, w, stages.Config{Checkpoint: tip.at(10).ref()})
+	n.size, n.firstBlock, n.free = largeStateBytes, 70, func() int64 { return free }
+	n.certify(tip.at(20))
+	n.serveChunk(from)
+	n.serveChunk(from)
+	n.cutPower()
+	n.certify(tip.at(80))
+	n.serveChunk(from)
+	n.skipLarge(from)
+	return n, from, tip
+}
+
+func TestAnInterruptedDownloadIsTakenUpAgainOnceItsBlocksCome(t *testing.T) {
+	t.Parallel()
+	for free, share := range map[int64]float64{1 << 40: 0.75, 1 << 10: 0.25} {
+		n, from, tip := interrupted(t, free)
+		n.firstBlock, n.free = 0, nil
+		if n.serve(); n.Status().SnapshotShare != share {
+			t.Errorf("with %d bytes free, it has %v of the state: %s", free, n.Status().SnapshotShare, n.Status().Reason)
+		}
+		n.sync(from, tip, time.Minute)
+		n.wantState(tip)
+		n.wantOneState()
+	}
+}
+
+func TestAPowerCutAnywhereInTheRaceOfBlocksAndStateLosesNothing(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	for name, begin := range map[string]func() (n, from *node, tip *block){
+		"a state":    func() (n, from *node, tip *block) { return away(t, 40) },
+		"a download": func() (n, from *node, tip *block) { return interrupted(t, 1<<40) },
+	} {
+		first, from, tip := begin()
+		t.Log(name)
+		var cuts []cut
+		first.stop()
+		cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+		first.size = largeStateBytes
+		first.mustBoot()
+		firstBlock := first.firstBlock
+		for !first.isBeside() {
+			first.serveChunk(from)
+			first.serve()
+		}
+		first.serveChunk(from)
+		first.firstBlock = 0
+		first.serve()
+		first.sync(from, tip, 20*time.Second)
+		first.wantState(tip)
+		for i, c := range cuts {
+			n := newNode(t, first.world, c.fs, first.config)
+			n.promises, n.size, n.firstBlock = c.promises, largeStateBytes, firstBlock*uint64(i%2)
+			n.mustBoot()
+			n.sync(from, tip, 2*time.Minute)
+			n.wantHead(tip)
+		}
+	}
+}
+
+func (n *node) isBeside() bool {
+	_, kept := n.state.Kept()
+	return kept
+}
+
+// The node's only peer proves ever newer states, and sends no block but those that a snapshot ends at.
+func TestAPeerThatWithholdsBlocksGetsEverFewerStatesOutOfANode(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	n, _, tip := away(t, 10)
+	n.AskPeersWith(func(uint64) bool { return true })
+	var states [4]int
+	for period := range states {
+		for end := n.now.Add(10 * time.Minute << period); n.now.Before(end); n.serve() {
+			if _, missing := n.MissingState(); len(missing) > 0 {
+				n.OfferChunk(n.Certificate().Block, wholeChunk(n.world.blocks[n.Certificate().Block]), func(error) {})
+			}
+			if n.HasState() && n.Head().Height >= n.Certificate().Block.Height {
+				states[period]++
+				tip = n.world.grow(tip, 10)
+				n.firstBlock = tip.Header.Height
+				n.certify(tip)
+			}
+		}
+	}
+	// Each period is twice as long as the last. Without a rest there would be 40 in the first, and 320 in the last.
+	if states[0] > 13 || states[3] > 2*states[0] || states[3] == 0 {
+		t.Errorf("it has fetched %v states", states)
+	}
+}
+
+func TestABacklogThatIsLargerThanTheStateIsSkippedHoweverFastItComes(t *testing.T) {
+	testmark.Long(t)
+	t.Parallel()
+	w := newWorld()
+	old := w.grow(w.genesis, 10, everyTwoSeconds)
+	w.transactionBytes = 1_000_000
+	tip := w.grow(old, 1300, everyTwoSeconds)
+	for name, c := range map[string]struct {
+		history uint64
+		size    int64
+		skips   bool
+	}{
+		"a small state": {history: 100, skips: true},
+		"a large one":   {history: 100, size: largeStateBytes},
+		"an archive":    {},
+	} {
+		n := start(t, w, stages.Config{History: c.history})
+		n.pour(old.after(0))
+		n.restartWith(old.ref())
+		n.size, n.firstBlock = c.size, 2000
+		n.certify(tip)
+		for began := n.now; n.now.Sub(began) < 30*time.Second && !n.Status().Snapshot; n.pass(500 * time.Millisecond) {
+			n.Heard()
+			n.pour([]*block{tip.at(n.needs()[0])}) // four times as fast as they were signed
+			if _, missing := n.MissingState(); len(missing) > 0 {
+				n.OfferChunk(tip.ref(), wholeChunk(tip), func(error) {})
+			}
+		}
+		if n.Status().Snapshot != c.skips {
+			t.Errorf("with %s it is %s", name, n.Status().Reason)
+		}
+	}
+}
