@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +32,8 @@ const (
 	// them forward. It doubles each time that the file has not helped, up to maxSeedPatience.
 	seedPatience    = 5 * time.Second
 	maxSeedPatience = 10 * time.Minute
+	// slowSeed is how long the node may wait for a file's bytes, in all, before it asks its peers as well.
+	slowSeed = 10 * time.Second
 )
 
 // seed is the state that Config.Snapshot names, and the block that it is of.
@@ -39,6 +42,10 @@ type seed struct {
 	header *chain.Header
 	spare  bool // the node can do without it
 	whole  bool // every chunk has been verified
+
+	waited        time.Duration // for its chunks
+	shared        atomic.Bool   // peers are asked too
+	importedBytes atomic.Uint64 // of its own chunks
 }
 
 // chunks is a *statefile.Reader.
@@ -249,8 +256,9 @@ func (n *Node) awaitStarvedState(wait *time.Duration) error {
 }
 
 // load gives the stages a seed's chunks until they want no more. A bad file stops the node, unless it
-// is a spare. What had been proved by then is kept, for a start with a sound file or with none.
+// is a spare or peers are supplying the state too. What had been proved by then is kept, for a start with a sound file or with none.
 func (n *Node) load(s *seed) {
+	before := n.core.Stages.Status().Counters.StateBytesImported
 	var err error
 	for err == nil {
 		if err = n.vouchFor(s); err == nil {
@@ -262,6 +270,8 @@ func (n *Node) load(s *seed) {
 		n.cfg.Log.Info("done with the state file", "block", s.header.Ref())
 	case s.spare:
 		n.doWithoutSeed(err)
+	case n.ctx.Err() == nil && n.peersHaveHelped(s, before):
+		n.cfg.Log.Warn("the rest of the state is left to the peers", "err", err)
 	default:
 		n.fail(err)
 	}
@@ -302,7 +312,7 @@ func (n *Node) loadMissing(s *seed) error {
 				break
 			}
 			var chunk *proof.Chunk
-			if chunk, err = s.ChunkAt(next); err != nil {
+			if chunk, err = n.readChunk(s, next); err != nil {
 				break
 			}
 			chunk.Height, last = s.header.Height, chunk
@@ -316,6 +326,25 @@ func (n *Node) loadMissing(s *seed) error {
 		return err
 	}
 	return n.pause(seedPause)
+}
+
+// readChunk has the peers asked too once a server or a pipe has kept the node waiting. Each then supplies as much as it can.
+func (n *Node) readChunk(s *seed, part proof.Prefix) (*proof.Chunk, error) {
+	if !n.cfg.seedIsFile() && !s.shared.Load() {
+		began := time.Now()
+		timer := time.AfterFunc(slowSeed-s.waited, func() {
+			s.shared.Store(true)
+			n.cfg.Log.Info("the state file is still on its way, so peers are asked for the state as well")
+			_ = n.call(func() error { n.core.Stages.ShareSeed(); return nil }) // unless the node has stopped
+		})
+		defer func() { timer.Stop(); s.waited += time.Since(began) }()
+	}
+	return s.ChunkAt(part)
+}
+
+// peersHaveHelped reports that more of the state has come than a seed has brought, since a count of imported bytes.
+func (n *Node) peersHaveHelped(s *seed, before uint64) bool {
+	return s.shared.Load() && n.core.Stages.Status().Counters.StateBytesImported > before+s.importedBytes.Load()
 }
 
 var errNotNow = errors.New("the stages did not take a chunk")
@@ -335,6 +364,7 @@ func (n *Node) offerChunk(s *seed, chunk *proof.Chunk) error {
 		case err != nil:
 			return errNotNow
 		}
+		s.importedBytes.Add(uint64(len(chunk.Entries)))
 		return nil
 	}
 }

@@ -121,6 +121,12 @@ func (s *Stages) BeginSeed(height uint64) {
 	s.loop.React()
 }
 
+// ShareSeed has peers asked for the state too, while a slow seed lasts.
+func (s *Stages) ShareSeed() {
+	s.snapshot.ShareSeed()
+	s.loop.React()
+}
+
 // VouchForSeed says that every chunk of the seed has been verified. Until then no state is given up for it.
 func (s *Stages) VouchForSeed() {
 	s.seedVouched = true

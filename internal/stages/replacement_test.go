@@ -354,8 +354,7 @@ func TestAPowerCutAnywhereInAResetLosesNothingButTheState(t *testing.T) {
 }
 
 // The old state has lost its buckets, so its files say too little of what a new one needs.
-func TestBugANodeStopsIfAReplacementOutgrowsTheRoomThatItHasFound(t *testing.T) {
-	testmark.KnownBug(t, "B3244")
+func TestANodeWaitsIfAReplacementOutgrowsTheRoomThatItHasFound(t *testing.T) {
 	n, _ := archive(t, 10)
 	for _, suffix := range []string{"manifest", ".spare", ".pages", ".mirror", ".extents", ".values"} {
 		n.removeAll(suffix)
@@ -372,4 +371,42 @@ func TestBugANodeStopsIfAReplacementOutgrowsTheRoomThatItHasFound(t *testing.T) 
 	}
 	n.pass(time.Minute)
 	n.wantWaitForRoom()
+}
+
+func TestAReplacementPausesWhileTheDiskStillHasRoomForBlocksAndThenGoesOn(t *testing.T) {
+	t.Parallel()
+	free := int64(1 << 30)
+	t.Run("a download", func(t *testing.T) {
+		n, from, tip := away(t, 100)
+		n.free = func() int64 { return free }
+		n.serveUntilSkip()
+		n.serveChunk(from)
+		free = 1 << 20
+		n.sync(from, tip, time.Minute)
+		n.wantWaitForRoom()
+		free = 1 << 30
+		if n.hear(tip, 15*time.Second); n.Status().SnapshotShare != 0.25 {
+			t.Errorf("it goes on from %v of the state", n.Status().SnapshotShare)
+		}
+		n.sync(from, tip, time.Minute)
+		n.wantState(tip)
+	})
+	t.Run("a replay", func(t *testing.T) {
+		n, tip := archive(t, 10)
+		n.removeAll(".history")
+		n.damaged, n.free = true, func() int64 {
+			if _, err := n.fs.Stat("state/replay"); err == nil && n.Stages != nil && n.HasState() {
+				free = 1 << 20 // only once the replay has begun
+			}
+			return free
+		}
+		n.mustBoot()
+		n.pass(10 * time.Minute)
+		n.wantWaitForRoom()
+		n.wantKept(tip)
+		n.free = nil
+		n.pass(time.Minute)
+		n.wantState(tip)
+		n.wantOneState()
+	})
 }

@@ -746,6 +746,9 @@ func TestAReplayNeverTakesTheRoomOfASalvage(t *testing.T) {
 	n.free = func() int64 { return 1 << 10 }
 	delete(n.withheld, tip.at(20).ref())
 	n.supply(from, tip, 20*time.Second)
+	n.wantWaitForRoom()
+	n.free = nil
+	n.supply(from, tip, 20*time.Second)
 	n.wantHead(tip.at(39))
 	if _, kept := n.state.Kept(); !kept || !strings.Contains(n.Status().Reason, "from the damaged state") {
 		t.Errorf("it has given up the sound parts: %s", n.Status().Reason)

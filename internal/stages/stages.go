@@ -251,6 +251,8 @@ func (s *Stages) handleError(err error) {
 		s.repairer.LoseHeaders(lostHeaders)
 	case errors.As(err, &lostPayload):
 		s.repairer.LosePayload(*lostPayload)
+	case errors.Is(err, storage.ErrNoRoom):
+		s.recovery.OutOfRoom()
 	case errors.Is(err, storage.ErrUnfit):
 		s.recovery.StateUnfit(err)
 	case errors.Is(err, statedb.ErrCorrupt):

@@ -159,6 +159,9 @@ func (d *OnDisk) SalvageIncoming(ctx context.Context) error {
 // Import implements State. The last chunk is durable when it returns, so that a
 // restart after the base has been chosen can finish without any peer.
 func (d *OnDisk) Import(chunk *statedb.Verified) error {
+	if err := d.checkRoom(); err != nil {
+		return err
+	}
 	if err := d.CommitSalvage(); err != nil {
 		return err
 	}

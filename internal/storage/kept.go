@@ -247,7 +247,27 @@ func (d *OnDisk) lackingBytes() int64 {
 	if err != nil {
 		return 0
 	}
-	return max(d.bytesIn(topDir)-d.bytesIn(cmp.Or(d.using, incomingDir))-int64(min(usage.AvailBytes, 1<<62)), 0)
+	needed := max(d.bytesIn(topDir)-d.bytesIn(cmp.Or(d.using, incomingDir)), 0) + 2*reserveBytes(usage)
+	return max(needed-int64(min(usage.AvailBytes, 1<<62)), 0)
+}
+
+// ErrNoRoom means that a replacement has done nothing, since the disk has little more room than the blocks need. See MakeRoom.
+var ErrNoRoom = errors.New("the new state has outgrown the room beside the old one")
+
+// reserveBytes is what a replacement leaves free, for the blocks and for the work that it has under way. It goes on once twice that is.
+func reserveBytes(usage vfs.DiskUsage) int64 {
+	return int64(min(max(usage.TotalBytes/128, 2<<20), 1<<30))
+}
+
+// checkRoom fails before a replacement can fill the disk. Its size was only estimated, from files that may have been lost.
+func (d *OnDisk) checkRoom() error {
+	if d.using == topDir {
+		return nil
+	}
+	if usage, err := d.options.FS.GetDiskUsage(d.options.Dir); err == nil && usage.AvailBytes < uint64(reserveBytes(usage)) {
+		return ErrNoRoom
+	}
+	return nil
 }
 
 // bytesIn is the size of the state in a directory. It leaves out any file that cannot be measured.

@@ -251,6 +251,9 @@ func (d *OnDisk) Apply(ctx context.Context, blocks statedb.Blocks) error {
 	if err := d.dropDownloadIfCramped(); err != nil {
 		return err
 	}
+	if err := d.checkRoom(); err != nil {
+		return err
+	}
 	for spills := 1; ; spills++ {
 		err := d.Store().Apply(ctx, blocks)
 		if !errors.Is(err, statedb.ErrSpillDamaged) || spills == maxSpills {

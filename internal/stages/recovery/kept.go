@@ -73,6 +73,13 @@ func (r *Recovery) awaitRoom(lackingBytes int64) bool {
 	return true
 }
 
+// OutOfRoom leaves a replacement as it is. The next search waits for room, and then takes it up again.
+func (r *Recovery) OutOfRoom() {
+	r.snapshot.Abandon()
+	r.head.LoseState()
+	r.head.Unroot()
+}
+
 func (r *Recovery) describeRoom() string {
 	return fmt.Sprintf("it needs %s more free disk to get a new state beside the old one, which it keeps until then; "+
 		"free that, or stop the node and give up the old state with `tessel db reset`", units.Bytes(r.room.lackingBytes))

@@ -11,7 +11,7 @@ import (
 )
 
 // A seed is the whole state at one block from a source that the operator has named, such as a file. Its
-// chunks are checked as a peer's are. But they may be far below the certificate, and no peer is asked while it lasts.
+// chunks are checked as a peer's are. But they may be far below the certificate, and no peer is asked while it lasts, unless it is slow.
 
 var (
 	// ErrSeedUnwanted means that the node has a state, or needs one at a later block than the seed's.
@@ -65,7 +65,12 @@ func (s *Syncer) AwaitsPeers() bool {
 }
 
 // BeginSeed turns from the peers to a seed at a height.
-func (s *Syncer) BeginSeed(height uint64) { s.config.Seed, s.way, s.seedIsWhole = height, nil, false }
+func (s *Syncer) BeginSeed(height uint64) {
+	s.config.Seed, s.way, s.seedIsWhole, s.seedIsSlow = height, nil, false, false
+}
+
+// ShareSeed has peers asked beside the seed, for the parts that it would reach last.
+func (s *Syncer) ShareSeed() { s.seedIsSlow = true }
 
 // VouchForSeed notes that every chunk of the seed has been verified.
 func (s *Syncer) VouchForSeed() { s.seedIsWhole = true }

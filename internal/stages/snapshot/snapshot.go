@@ -74,6 +74,7 @@ type Syncer struct {
 	early       []earlyChunk // in order of arrival
 	way         *seedWay     // nil until it is asked for
 	seedIsWhole bool
+	seedIsSlow  bool // so peers are asked too
 	unfinished  bool
 	counters    Counters
 }
@@ -218,7 +219,7 @@ func (s *Syncer) describe() string {
 		return "rolling its state forward with old blocks, which it must fetch" + CheckpointAdvice(s.saver.FinalRun())
 	case len(d.Missing) == 0:
 		return "rolling the fetched state forward"
-	case s.config.Seed > 0:
+	case s.config.Seed > 0 && !s.seedIsSlow:
 		return s.describeSeed()
 	case len(missing) == 0 && !d.anchored:
 		return "linking the checkpoint to the latest certificate"
@@ -250,13 +251,18 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 			return 0, nil
 		}
 	}
-	return minHeight, statedb.Without(d.Missing, d.importing...)
+	prefixes = statedb.Without(d.Missing, d.importing...)
+	if s.config.Seed > 0 { // which is read from the left
+		prefixes = slices.Clone(prefixes)
+		slices.Reverse(prefixes)
+	}
+	return minHeight, prefixes
 }
 
 // asksPeers reports that there is a snapshot, and that its chunks are to come from peers.
 func (s *Syncer) asksPeers() bool {
 	d := s.download
-	return d != nil && !d.unchecked && !d.replayable && s.config.Seed == 0 && !s.loop.Stopped() && !s.finality.Halted()
+	return d != nil && !d.unchecked && !d.replayable && (s.config.Seed == 0 || s.seedIsSlow) && !s.loop.Stopped() && !s.finality.Halted()
 }
 
 // linked reports that final headers lead from the checkpoint to near the highest certificate. They
@@ -361,8 +367,8 @@ func (s *Syncer) check(at chain.Ref, chunk *proof.Chunk, finish func(error)) {
 }
 
 func (s *Syncer) wants(chunk *proof.Chunk) bool {
-	if s.config.Seed > 0 {
-		return s.wantsOfSeed(chunk)
+	if s.config.Seed > 0 && s.wantsOfSeed(chunk) {
+		return true
 	}
 	d := s.download
 	if !s.asksPeers() || (!d.anchored && d.lowestFirst == nil) {

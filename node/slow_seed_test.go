@@ -1,0 +1,40 @@
+package node
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+func TestASlowSnapshotServerDoesNotHoldANodeBesideAQuickPeer(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	c, first := movedChainOf(t, 100, 10_000)
+	file, err := os.ReadFile(first.Snapshot)
+	must(t, err)
+	for name, quick := range map[string]int{"from its start": 1000, "half-way": len(file) / 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				_, _ = w.Write(file[:quick])
+				for at := quick; at < len(file) && r.Context().Err() == nil; at++ { // for weeks
+					_, _ = w.Write(file[at : at+1])
+					w.(http.Flusher).Flush()
+					time.Sleep(200 * time.Millisecond)
+				}
+			}))
+			t.Cleanup(server.Close)
+			cfg := outsideConfig(t, c.source)
+			cfg.Genesis, cfg.Snapshot = first.Genesis, server.URL
+			n := run(t, cfg)
+			if !outsideWithin(2*time.Minute, func() bool { return n.head().Hash() == c.source.head().Hash() }) {
+				t.Fatal("it is", n.Status().Reason)
+			}
+			must(t, n.Close())
+		})
+	}
+}
