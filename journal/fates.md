@@ -61,7 +61,7 @@ Neither of the last two means that the fault is gone.
 | `K72` | A new node waits for a base whose payload no peer has | Allowed by P41, "To hold a state includes its block's payload", and by P7, under which it waits and says which checkpoint would release it |
 | `K74` | A crowd at a node's only honest peer keeps it from the tip | [B1267](bugs/B1267-crowd-at-the-only-peer.md) |
 | `K75` | A node with a cold state on a virtual disk cannot keep up with the peak | Not tried again, as it needs 17 GB of state on a virtual disk. The peak is twenty times the chain's rate. A disk that is too slow for the chain is [B1325](bugs/B1325-real-costs.md) |
-| `K76`, second half | A node that is past its checkpoint can wait up to 64 minutes before it skips | [B2021](bugs/B2021-wait-before-a-skip.md), open. P43's 30 s are for a node "whose head is below its checkpoint". Above it, P82 says only that it "may skip ahead" |
+| `K76`, second half | A node that is past its checkpoint can wait up to 64 minutes before it skips | [B2021](bugs/B2021-wait-before-a-skip.md), since fixed. P43's 30 s are for a node "whose head is below its checkpoint". Above it, P82 says only that it "may skip ahead" |
 | `B04` (rest) | `tessel db unwind` can drop a certificate for a block that the node does not hold, or has found invalid | Not reproduced. `offline.TestAnUnwindKeepsACertificateWhoseBlockIsNotHeld` passes. With a certified block that was invalid, two unwinds below it were refused, and one to its height kept the certificate and the halt |
 | `B36` (rest) | A program that imports `node` shows its command line at `/debug/vars`, if it serves Go's default mux | Allowed: no promise covers an embedder's own server. P56 names only "The `--rpc` and `--metrics` ports" |
 | `B101` (rest) | No one genesis file serves a verifying client on both sides of a key rotation | Allowed by P62, which promises that a verifier will "accept only" what is proved, and not that it never refuses. A pin that missed the rotation drops the signer's node, which then reports `settling`. So a lone signer stops, with an error that names the genesis file, and loses no block (`TestALoneSignerLosesNoBlockThatItsPinRefusesUntilItIsUpdated`) |

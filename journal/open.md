@@ -13,7 +13,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 |---|---|---|---|
 | [B1342](bugs/B1342-starved-leaders-lose-their-lease.md) | On processors that are badly starved, a group confirms next to nothing. | partly open | P91 |
 | [B2100](bugs/B2100-engine-ahead-stops-a-restored-group.md) | If a forced certificate rules out the branch that a group's engines have followed, and they have no `BlockAt`, the group waits if they cannot `Restore` or its nodes have forgotten that branch. Give the engines `BlockAt`, or empty them. | partly open | P91 |
-| [B3244](bugs/B3244-replacement-outgrows-its-room.md) | If a replacement needs more disk than the old state's files take, a node on a nearly full disk stops with 73 instead of waiting. Nothing is lost. Free some disk, or run `tessel db reset`, as its message says. | open | 2: P13 |
 
 **These leave a node behind.**
 
@@ -42,7 +41,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1500](bugs/B1500-inherited-blocks.md) | Nodes are over 3 s late after a standby inherits a second's worth of full blocks. | open | 5: P42 |
 | [B1501](bugs/B1501-thin-publisher-answers-nobody.md) | Behind a publisher with about 500 kbit/s up, about one new network in twelve has nodes that are up to 18 s behind. | partly open | 5: P41 |
 | [B1880](bugs/B1880-full-block-outlasts-its-chunks.md) | A block or a run that takes over 20 s to leave a thin publisher, or over 8 s without UDP, can keep all nodes behind for a minute or two. | partly open | 5: P42 |
-| [B2021](bugs/B2021-wait-before-a-skip.md) | A node with a checkpoint, whose next block every peer has pruned, waits for 30 s before it fetches a state. Past its checkpoint, that can be up to 64 minutes. | open | 5: P42 |
 
 **These pass a bound, refuse without need, or break a lesser promise.**
 

@@ -38,7 +38,7 @@ The swap closes and opens the store, and the blocks that scans hold go over to t
 
 ## Room
 
-The node takes a replacement to be as large as the old state's files, less what it has already. If that does not fit it waits, and looks again every 10 s. A sound state that was to be skipped stays in use meanwhile.
+The node takes a replacement to be as large as the old state's files, less what it has already. If that does not fit, or [the disk runs short later](bugs/B3244-replacement-outgrows-its-room.md), it waits, and looks again every 10 s. A sound state that was to be skipped stays in use meanwhile.
 This costs something: an archive on a disk that is over half full used to replay by itself after losing its history with finality stalled, and now needs `tessel db reset` or a certificate.
 
 ## Wrong guesses

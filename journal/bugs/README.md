@@ -682,7 +682,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B2000](B2000-ports-picked-and-lost.md) | A port that was picked and let go was taken by another process | fixed |
 | [B2001](B2001-strangers-test-on-a-starved-machine.md) | A test of a crowded port failed on a starved machine | fixed |
 | [B2020](B2020-skip-ends-a-hold.md) | A node that skips ahead refuses the block that it was holding for a copy of its state | a limit |
-| [B2021](B2021-wait-before-a-skip.md) | A node whose next block every peer has pruned waits for 30 s or more before it fetches a state | open |
+| [B2021](B2021-wait-before-a-skip.md) | A node whose next block every peer had pruned waited for up to 64 minutes before it fetched a state | fixed |
 | [B2040](B2040-scenarios-assume-a-directory.md) | Two scenarios of the outside check died if a node was slow to make its directory | fixed |
 | [B2041](B2041-group-check-waits-for-the-wrong-block.md) | The outside check of a group could wait for the wrong block, or miss its own doctored record | fixed |
 | [B2042](B2042-outside-check-races-with-itself.md) | A stall of one of its own threads made the outside check blame a sound node | fixed |
@@ -732,7 +732,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3241](B3241-scans-keep-a-replaced-state.md) | Scans kept a replaced state on disk for ever, or were ended by its swap | fixed |
 | [B3242](B3242-replay-refuses-below-the-kept-height.md) | A replay refused queries until the chain was as high as the state that it replaced | fixed |
 | [B3243](B3243-failed-replay-deletes-an-unread-state.md) | A replay that failed took the place of a state whose read errors might pass | fixed |
-| [B3244](B3244-replacement-outgrows-its-room.md) | A node stops, where it should wait, if a new state outgrows the room that it has found | open |
+| [B3244](B3244-replacement-outgrows-its-room.md) | A node stopped, where it should have waited, if a new state outgrew the room that it had found | fixed |
 | [B3245](B3245-cut-copy-of-the-manifest.md) | A cut into the last copy of the manifest in the pages is not reported | open |
 | [B3280](B3280-payments-behind-removed-ones-are-dropped.md) | After a reorg a busy sender's new payments got hashes, and were dropped | fixed |
 | [B3281](B3281-a-saved-pool-beats-a-later-cancellation.md) | A payment that an unwind had saved from the pool beat its later cancellation | fixed |
