@@ -276,19 +276,25 @@ func (d *OnDisk) Flush() error { return d.Store().Flush() }
 // View opens the state at a height. It must be closed before the store is replaced.
 func (d *OnDisk) View(height uint64) (*statedb.View, error) { return d.Store().View(height) }
 
+// A reader that holds values of more than maxBytesWhileWaiting lets no other in, since many may wait for the disk at once.
+const maxBytesWhileWaiting = 16 << 10
+
 // Read implements State.
-func (d *OnDisk) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error) {
+func (d *OnDisk) Read(at chain.Ref, keys [][]byte, prove bool, waiter statedb.Waiter) (values, proofs [][]byte, err error) {
 	values = make([][]byte, len(keys))
 	if prove {
 		proofs = make([][]byte, len(keys))
 	}
 	err = d.view(at, func(v *statedb.View) (err error) {
-		v.InSteps = true
-		for i := 0; i < len(keys) && err == nil; i++ {
+		v.InSteps, v.Waiter = true, waiter
+		for i, held := 0, 0; i < len(keys) && err == nil; i++ {
 			if prove {
 				values[i], proofs[i], err = v.Prove(keys[i])
 			} else {
 				values[i], err = v.Get(keys[i])
+			}
+			if held += len(values[i]); held > maxBytesWhileWaiting {
+				v.Waiter = nil
 			}
 		}
 		return err

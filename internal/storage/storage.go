@@ -115,7 +115,7 @@ type State interface {
 
 	// Read answers at a block, with nil for an absent key and with proofs if
 	// asked, or fails with statedb.ErrNotRetained. So does Export. A proof and ExportInSteps may also fail with statedb.ErrUnfinished.
-	Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error)
+	Read(at chain.Ref, keys [][]byte, prove bool, waiter statedb.Waiter) (values, proofs [][]byte, err error)
 	Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error)
 	ExportInSteps(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error)
 	// Overwritten is statedb's.

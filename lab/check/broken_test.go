@@ -183,8 +183,8 @@ func (c *cached) Apply(ctx context.Context, blocks statedb.Blocks) error {
 	return nil
 }
 
-func (c *cached) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error) {
-	values, proofs, err = c.State.Read(at, keys, prove)
+func (c *cached) Read(at chain.Ref, keys [][]byte, prove bool, waiter statedb.Waiter) (values, proofs [][]byte, err error) {
+	values, proofs, err = c.State.Read(at, keys, prove, waiter)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i := range values {
@@ -237,8 +237,8 @@ func (s caching) Apply(ctx context.Context, blocks statedb.Blocks) error {
 	return s.State.Apply(ctx, blocks)
 }
 
-func (s caching) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error) {
-	values, proofs, err = s.State.Read(at, keys, prove)
+func (s caching) Read(at chain.Ref, keys [][]byte, prove bool, waiter statedb.Waiter) (values, proofs [][]byte, err error) {
+	values, proofs, err = s.State.Read(at, keys, prove, waiter)
 	if err != nil || at != s.Head() {
 		return values, proofs, err
 	}

@@ -180,7 +180,7 @@ func (s *State) retained(height uint64) (*block, error) {
 }
 
 // Read finds every key absent, at any block that the real state could read at.
-func (s *State) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error) {
+func (s *State) Read(at chain.Ref, keys [][]byte, prove bool, _ statedb.Waiter) (values, proofs [][]byte, err error) {
 	if b, err := s.retained(at.Height); err != nil || b.Header.Hash() != at.Hash {
 		return nil, nil, statedb.ErrNotRetained
 	}
@@ -192,7 +192,7 @@ func (s *State) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs []
 
 // Ancestor names the block at a height on the chain of another.
 func (s *State) Ancestor(of chain.Ref, height uint64) (chain.Ref, error) {
-	if _, _, err := s.Read(of, nil, false); err != nil {
+	if _, _, err := s.Read(of, nil, false, nil); err != nil {
 		return chain.Ref{}, err
 	}
 	b, err := s.retained(height)

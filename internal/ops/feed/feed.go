@@ -107,7 +107,7 @@ func wake(changed *chan struct{}) {
 
 // Select names a block for a caller, whose turns and budget a search for its hash then keeps to.
 func Select(ctx context.Context, block api.BlockID) stages.Selector {
-	return stages.Selector{Height: block.Height, Hash: block.Hash, Finalized: block.Finalized, Yield: func() error { return jsonrpc.Yield(ctx) }, Idle: jsonrpc.Idle(ctx)}
+	return stages.Selector{Height: block.Height, Hash: block.Hash, Finalized: block.Finalized, Yield: func() error { return jsonrpc.Yield(ctx) }, Idle: jsonrpc.Idle(ctx), OnDisk: jsonrpc.OnDisk(ctx)}
 }
 
 // Refusal turns an error of the stages into an *api.Error with the matching code.

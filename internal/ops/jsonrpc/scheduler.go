@@ -24,6 +24,7 @@ type scheduler struct {
 	running              int
 	runningHeavy         int
 	runningNotifications int
+	lent                 int // by tasks that wait for the disk, and do not count as running
 	// While the node is yielding, heavy work has used heavyUsed of heavyWhileYielding.
 	yielding  bool
 	heavyUsed time.Duration
@@ -239,6 +240,33 @@ func (s *scheduler) release(leaf *account, held time.Duration) {
 	}
 	s.count(class, -1)
 	s.dispatch()
+}
+
+// lend lets another have a task's worker, unless too many wait for the disk. Heavy work has a quarter of those places.
+func (s *scheduler) lend(leaf *account) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	class, most := leaf.class(), lentPerWorker
+	if s.isHeavy(class) {
+		most /= 4
+	}
+	if s.lent/most >= s.workers {
+		return false
+	}
+	s.lent++
+	s.count(class, -1)
+	s.dispatch()
+	return true
+}
+
+// takeBack undoes lend at once, and reports whether a worker was free.
+func (s *scheduler) takeBack(leaf *account) (free bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	free = s.admits(leaf.class())
+	s.lent--
+	s.count(leaf.class(), 1)
+	return free
 }
 
 // setYielding takes effect as the turns in progress end.

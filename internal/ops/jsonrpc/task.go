@@ -27,8 +27,8 @@ var (
 // task is one goroutine's work for a caller: a connection's requests, or one
 // subscription. Only that goroutine uses it.
 //
-// Invariant: it computes and reads the disk only while it has a worker, and never
-// waits for the network with one.
+// Invariant: it computes only while it has a worker, reads the disk only while it has
+// or has lent one, and never waits for the network with one.
 type task struct {
 	conn *conn
 	// A message starts on the light account, and moves to the heavy one once it proves
@@ -39,6 +39,7 @@ type task struct {
 	patient bool
 
 	since  time.Time     // when it got its worker; zero without one
+	excess bool          // it has taken back a worker that another has too; see OnDisk
 	paused time.Duration // the pauseMeter's total at that time
 	worked time.Duration // for this message, less the turn in progress
 	waited time.Duration // for this message
@@ -112,7 +113,7 @@ func (t *task) leave() {
 		return
 	}
 	turn := t.lap()
-	t.since = time.Time{}
+	t.since, t.excess = time.Time{}, false
 	t.worked += turn
 	t.conn.server.scheduler.release(t.account, turn)
 	if turn >= quantum {
@@ -197,6 +198,9 @@ func Yield(ctx context.Context) error {
 	}
 	if time.Since(t.since) >= quantum {
 		t.demote()
+	} else if t.excess {
+		t.leave()
+		t.enter()
 	}
 	return t.check(ctx)
 }
@@ -285,6 +289,33 @@ func Idle(ctx context.Context) func(wait func()) {
 			defer t.enter()
 		}
 		wait()
+	}
+}
+
+// OnDisk returns a way for a Method to lend its worker while one read waits for the disk. It may hold locks, since the
+// task does not queue afterwards: it ends its step, which must be short, and queues at the next Yield if no worker is free.
+//
+// The wait counts toward the message's budget. A heavy one also pays for it as for any time, so callers share the disk fairly.
+func OnDisk(ctx context.Context) func(read func()) {
+	t := taskOf(ctx)
+	if t == nil {
+		return nil
+	}
+	return func(read func()) {
+		s := t.conn.server.scheduler
+		if t.since.IsZero() || !s.lend(t.account) {
+			read()
+			return
+		}
+		defer func() { t.excess = !s.takeBack(t.account) }()
+		if t.account == t.light { // a busy disk must not make an ordinary query heavy
+			computed := t.lap()
+			defer func() {
+				t.worked += t.lap()
+				t.since = t.since.Add(-computed)
+			}()
+		}
+		read()
 	}
 }
 

@@ -53,7 +53,7 @@ func (d *Data) finalState() (*chain.Header, error) {
 		}
 		h, err := storage.ReadFinalHeader(storage.HideVoid(d.store, p), nil, p.Final[0], height)
 		if err == nil {
-			_, _, err = d.state.Read(h.Ref(), nil, false)
+			_, _, err = d.state.Read(h.Ref(), nil, false, nil)
 		}
 		if !errors.Is(err, statedb.ErrNotRetained) {
 			return h, err

@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/node"
 )
@@ -85,7 +86,7 @@ type slowState struct {
 
 const slowKey = 10 * time.Millisecond
 
-func (s *slowState) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error) {
+func (s *slowState) Read(at chain.Ref, keys [][]byte, prove bool, waiter statedb.Waiter) (values, proofs [][]byte, err error) {
 	now := s.readers.Add(1)
 	defer s.readers.Add(-1)
 	for most := s.most.Load(); now > most && !s.most.CompareAndSwap(most, now); {
@@ -95,7 +96,7 @@ func (s *slowState) Read(at chain.Ref, keys [][]byte, prove bool) (values, proof
 		time.Sleep(slowKey)
 		s.keys.Add(1)
 	}
-	return s.State.Read(at, keys, prove)
+	return s.State.Read(at, keys, prove, waiter)
 }
 
 func startSlow(t *testing.T, cores int) (*rig, *slowState) {

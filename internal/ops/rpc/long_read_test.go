@@ -32,11 +32,11 @@ func (s *grownState) isUnfinished() bool {
 	return true
 }
 
-func (s *grownState) Read(at chain.Ref, keys [][]byte, prove bool) (values, proofs [][]byte, err error) {
+func (s *grownState) Read(at chain.Ref, keys [][]byte, prove bool, waiter statedb.Waiter) (values, proofs [][]byte, err error) {
 	if prove && s.isUnfinished() {
 		return nil, nil, statedb.ErrUnfinished
 	}
-	return s.State.Read(at, keys, prove)
+	return s.State.Read(at, keys, prove, waiter)
 }
 
 func (s *grownState) ExportInSteps(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error) {

@@ -38,7 +38,7 @@ func (f *forked) advance(blocks int, mode view.Mode) {
 }
 
 func (f *forked) hasFork() bool {
-	_, _, err := f.State.Read(f.fork.Header.Ref(), [][]byte{stagetest.Key}, false)
+	_, _, err := f.State.Read(f.fork.Header.Ref(), [][]byte{stagetest.Key}, false, nil)
 	return err == nil
 }
 

@@ -19,7 +19,7 @@ type patchableState struct {
 
 func (s *patchableState) Patchable() (patchable, news bool) { return true, false }
 
-func (s *patchableState) Read(chain.Ref, [][]byte, bool) (values, proofs [][]byte, _ error) {
+func (s *patchableState) Read(chain.Ref, [][]byte, bool, statedb.Waiter) (values, proofs [][]byte, _ error) {
 	if s.needed > 0 {
 		return nil, nil, statedb.ErrCorrupt
 	}

@@ -32,6 +32,8 @@ type Selector struct {
 	Yield func() error
 	// Idle, if set, runs each wait for a patch, and lets other readers have this one's turn meanwhile.
 	Idle func(wait func())
+	// OnDisk, if set, is the same for each read that waits for the disk.
+	OnDisk statedb.Waiter
 }
 
 // Answer is the result of a state query.
@@ -371,10 +373,10 @@ func (v *View) State(at Selector, keys [][]byte, prove bool) (Answer, error) {
 	}
 }
 
-// read is storage.State.Read, in as many steps as it takes. Of the reader's Selector only Yield and Idle are used.
+// read is storage.State.Read, in as many steps as it takes. Of the reader's Selector only the functions are used.
 func (v *View) read(at chain.Ref, keys [][]byte, prove bool, reader Selector) (values, proofs [][]byte, _ error) {
 	err := v.inSteps(reader, func() (err error) {
-		values, proofs, err = v.state.Read(at, keys, prove)
+		values, proofs, err = v.state.Read(at, keys, prove, reader.OnDisk)
 		return err
 	})
 	return values, proofs, err

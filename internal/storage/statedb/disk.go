@@ -31,6 +31,7 @@ type disk struct {
 	paused     *pausedReads
 	siblings   siblingCache
 	precedence *precedence
+	asked      askedBuckets
 	// direct says that the state is too large for the page cache, which would only cost CPU.
 	direct      atomic.Bool
 	queues      chan *queue // nil without asynchronous I/O; set before direct first is
@@ -183,9 +184,10 @@ func (d *disk) readAll(kind int, wants []want, space *arena) error {
 	if d.closed {
 		return errClosed
 	}
-	// A query reads one bucket or one value, often a popular one, which the page cache may as well keep.
+	// A query reads one bucket or one value, and the page cache may as well keep those that are popular.
 	query := len(wants) == 1 && wants[0].size <= maxBucketScale*d.limits.bucketBytes
-	if d.readTogether(kind, wants, space, d.direct.Load() && !query) == nil {
+	direct := d.direct.Load() && (!query || kind == extentLog && !d.asked.again(wants[0].at))
+	if d.readTogether(kind, wants, space, direct) == nil {
 		return nil
 	}
 	for i := range wants { // a bad sector may lie between them, or in the padding of a direct read
@@ -235,7 +237,7 @@ func (d *disk) readTogether(kind int, wants []want, space *arena, direct bool) e
 	}
 	for i := range reads {
 		if !reads[i].done {
-			if err := reads[i].do(); err != nil {
+			if err := space.waiter.read(&reads[i]); err != nil {
 				return err
 			}
 		}
@@ -275,6 +277,8 @@ type arena struct {
 	block []byte
 	used  int
 	reads []read
+	// waiter is that of the query whose memory this is, or nil.
+	waiter Waiter
 }
 
 func (a *arena) reset() { a.used = 0 }

@@ -82,6 +82,7 @@ func (r *reader) release() {
 
 func (r *reader) forget() {
 	r.disk, r.past, r.view, r.step, r.parts, r.checks = nil, nil, nil, readStep{}, emptied(r.parts), r.checks[:0]
+	r.space.waiter = nil
 }
 
 // failed keeps the first error. What could not be read looks empty.
@@ -174,7 +175,7 @@ func (r *reader) openOnce(c cell) (inside cell) {
 }
 
 func (r *reader) openPresent(n *node, at proof.Prefix) cell {
-	n, err := r.aside().load(n, at.Len)
+	n, err := r.load(n, at.Len)
 	if r.failed(err) {
 		return cell{}
 	}

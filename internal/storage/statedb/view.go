@@ -15,6 +15,8 @@ type View struct {
 	Root  chain.Hash
 	// InSteps lets Prove and Export fail with ErrUnfinished, for a caller whose time is limited. The view is then for one goroutine.
 	InSteps bool
+	// Waiter is for Get, and for Prove unless that has to work out the past. So little is left to compute after a wait.
+	Waiter Waiter
 
 	store *Store // nil once closed
 	tree  *node  // of the version that it looks back from
@@ -69,6 +71,7 @@ func (v *View) Close() {
 func (v *View) Get(key []byte) ([]byte, error) {
 	r := v.store.disk.newReader(v.past)
 	defer r.release()
+	r.space.waiter = v.Waiter
 	entries, err := r.candidates(v.tree, 0, pathOf(key))
 	if err != nil {
 		return nil, v.store.versions.noteAt(err, v.Block.Height)
@@ -84,7 +87,7 @@ func (v *View) Get(key []byte) ([]byte, error) {
 // candidates returns a few entries, among which is that of a path if it has one.
 func (r *reader) candidates(n *node, depth uint8, p *path) (_ []byte, err error) {
 	for ; ; n, depth = n.child[p.side(int(depth))], depth+1 {
-		if n, err = r.aside().load(n, depth); err != nil {
+		if n, err = r.load(n, depth); err != nil {
 			return nil, err
 		}
 		if !n.isInner() {
@@ -120,6 +123,9 @@ func (r *reader) candidates(n *node, depth uint8, p *path) (_ []byte, err error)
 func (v *View) Prove(key []byte) (value, encoded []byte, err error) {
 	r := v.store.disk.newReader(v.past)
 	defer r.release()
+	if len(v.past) == 0 {
+		r.space.waiter = v.Waiter
+	}
 	p := pathOf(key)
 	r.view, r.step = v, v.step(proof.Prefix{Bits: p.bits(), Len: proof.MaxPrefixBits})
 	root := r.root(v.tree)
