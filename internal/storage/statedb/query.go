@@ -1,6 +1,10 @@
 package statedb
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // Waiter runs a read that has to wait for the disk, so that its caller can let others work meanwhile.
 // Locks are held during the call, so it must wait for nothing else. A nil one just reads.
@@ -8,7 +12,7 @@ type Waiter func(read func())
 
 // read tells the waiter only if the page cache lacks the bytes.
 func (w Waiter) read(r *read) error {
-	if w == nil {
+	if w == nil || r.file.Fd() == vfs.InvalidFd { // the file is then in memory
 		return r.do()
 	}
 	if r.file == r.segment.file && readCached(r.file, r.into, r.offset) >= r.need {
