@@ -27,7 +27,8 @@ const reconnectWithin = 500 * time.Millisecond
 // subscriber has an address of its own. It only notes its events, which are checked at the end.
 type subscriber struct {
 	filter         api.Filter
-	bytesPerSecond int // zero unless it is slow
+	bytesPerSecond int    // zero unless it is slow
+	first          *block // after which it subscribes
 
 	mu     sync.Mutex
 	events []event
@@ -46,10 +47,10 @@ type crowd struct {
 	blocks []*block
 }
 
-func (o *options) makeCrowd(random *rand.Rand, p plan) *crowd {
+func (o *options) makeCrowd(random *rand.Rand, p plan, head *block) *crowd {
 	c := &crowd{blocks: slices.Concat(p.trunk, p.removed, p.rival, p.missed, p.after)}
 	for i := range o.Narrow + o.Wide + o.Whole + o.Slow {
-		s := new(subscriber)
+		s := &subscriber{first: head}
 		switch {
 		case i < o.Narrow:
 			for taken := map[string]bool{}; len(s.filter.Keys) < o.Keys; {
@@ -62,7 +63,7 @@ func (o *options) makeCrowd(random *rand.Rand, p plan) *crowd {
 				s.filter.Prefixes = append(s.filter.Prefixes, chain.Bytes{byte(first)})
 			}
 		case i >= o.Narrow+o.Wide+o.Whole:
-			s.bytesPerSecond = 10_000 + random.IntN(1_000_000)
+			s.bytesPerSecond, s.first = 10_000+random.IntN(1_000_000), p.trunk[random.IntN(len(p.trunk))]
 		}
 		c.all = append(c.all, s)
 	}
@@ -70,15 +71,15 @@ func (o *options) makeCrowd(random *rand.Rand, p plan) *crowd {
 	return c
 }
 
-// connect subscribes all after a block, evenly through some time.
-func (c *crowd) connect(ctx context.Context, address string, after *block, within time.Duration) error {
+// connect subscribes all, evenly through some time.
+func (c *crowd) connect(ctx context.Context, address string, within time.Duration) error {
 	var dialling sync.WaitGroup
 	failures, room, began := make([]error, len(c.all)), make(chan struct{}, 64), time.Now()
 	for i, s := range c.all {
 		time.Sleep(time.Until(began.Add(within * time.Duration(i) / time.Duration(len(c.all)))))
 		room <- struct{}{}
 		dialling.Go(func() {
-			failures[i] = s.connect(ctx, address, net.IPv4(127, 1, byte(i/250), byte(1+i%250)), after)
+			failures[i] = s.connect(ctx, address, net.IPv4(127, 1, byte(i/250), byte(1+i%250)))
 			<-room
 		})
 	}
@@ -93,14 +94,14 @@ func firstOf(failures []error) error {
 	return nil
 }
 
-func (s *subscriber) connect(ctx context.Context, address string, from net.IP, after *block) error {
+func (s *subscriber) connect(ctx context.Context, address string, from net.IP) error {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}
 	ws, _, err := websocket.Dial(ctx, "ws://"+address, &websocket.DialOptions{HTTPClient: &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext}}})
 	if err != nil {
 		return err
 	}
 	ws.SetReadLimit(-1)
-	params := api.Subscription{Topic: api.TopicChanges, Filter: s.filter, After: []chain.Hash{after.header.Hash()}, Finalized: network.Genesis.Block().Header.Ref()}
+	params := api.Subscription{Topic: api.TopicChanges, Filter: s.filter, After: []chain.Hash{s.first.header.Hash()}, Finalized: network.Genesis.Block().Header.Ref()}
 	call, err := json.Marshal(map[string]any{"jsonrpc": "2.0", "id": 1, "method": "tessel_subscribe", "params": params})
 	if err := errors.Join(err, ws.Write(ctx, websocket.MessageText, call)); err != nil {
 		return err
@@ -198,7 +199,7 @@ func (c *crowd) delays(blocks []*block) (delays []time.Duration) {
 }
 
 // check holds every event to the plan: it is of the right block, and has just that block's changes for the filter.
-func (c *crowd) check(first *block) error {
+func (c *crowd) check() error {
 	byHash := map[chain.Hash]*block{}
 	for _, b := range c.blocks {
 		if b.header != nil {
@@ -208,7 +209,7 @@ func (c *crowd) check(first *block) error {
 	failures, events := make([]error, len(c.all)), 0
 	for i, s := range c.all {
 		s.mu.Lock()
-		at := first
+		at := s.first
 		failures[i], events = s.err, events+len(s.events)
 		for _, e := range s.events {
 			b := byHash[e.block]

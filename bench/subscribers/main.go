@@ -32,7 +32,7 @@ type options struct {
 	Wide   int `help:"Subscribers to some prefixes of one byte."`
 	Width  int `default:"8" help:"Of each of those, in 256."`
 	Whole  int `help:"Subscribers to every key."`
-	Slow   int `help:"Subscribers to every key who each read at another rate, up to 1 MB a second. Nobody waits for them."`
+	Slow   int `help:"Subscribers to every key who each begin somewhere on the trunk, and read up to 1 MB a second. Nobody waits for them."`
 
 	Dir      string        `default:"." help:"Where to make the node's directory."`
 	Memory   string        `default:"1GiB" help:"The node's --memory."`
@@ -69,13 +69,13 @@ func (o *options) run() error {
 	if err := n.extend(ctx, slices.Concat(plan.trunk, plan.removed)); err != nil {
 		return err
 	}
-	crowd, at := o.makeCrowd(random, plan), n.head
+	crowd := o.makeCrowd(random, plan, n.head)
 	if o.Event == "restart" {
 		n.kill()
 		if err := errors.Join(n.start(ctx), n.extend(ctx, plan.missed)); err != nil {
 			return err
 		}
-	} else if err := crowd.connect(ctx, n.rpcAddress(), at, 0); err != nil {
+	} else if err := crowd.connect(ctx, n.rpcAddress(), 0); err != nil {
 		return err
 	}
 	if err := n.extend(ctx, plan.rival); err != nil {
@@ -87,7 +87,7 @@ func (o *options) run() error {
 	published := make(chan error, 1)
 	go func() { published <- n.extendAtIntervals(ctx, plan.after) }()
 	if o.Event == "restart" {
-		err = crowd.connect(ctx, n.rpcAddress(), at, reconnectWithin)
+		err = crowd.connect(ctx, n.rpcAddress(), reconnectWithin)
 	}
 	patience, giveUp := context.WithTimeout(ctx, o.Patience)
 	defer giveUp()
@@ -99,7 +99,7 @@ func (o *options) run() error {
 	err = errors.Join(err, <-published, crowd.await(patience, n.head), <-profiled)
 	fmt.Printf("later: ms_after_head=%s node_cpu_s=%.2f peak_rss_mb=%d %s\n", quantiles(crowd.delays(plan.after)), (n.cpu() - cpuBefore).Seconds(), n.peakResidentBytes()/1e6, stopProbe())
 	cancel()
-	return errors.Join(err, crowd.check(at))
+	return errors.Join(err, crowd.check())
 }
 
 // quantiles words the median, the p99 and the worst of some times.
