@@ -9,7 +9,7 @@ import (
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
-var errMustReopen = errors.New("the sequencer is closed, or has given up its head, and must be opened again")
+var errSignerClosed = errors.New("the sequencer is closed")
 
 // appender orders the entries of the caller's goroutine and those of commands, which come from any other.
 // It has what the journal will hold once all that are under way have committed.
@@ -19,7 +19,7 @@ type appender struct {
 	held   chan struct{} // is the lock; unlike a mutex, a test's fake clock runs while it is awaited
 	end    journal.Position
 	tip    *chain.Header // the next block's parent, or nil if that is not known yet
-	closed bool          // nothing is added until the sequencer is opened again
+	closed bool          // the sequencer is closed
 	journal.Decisions
 	moves    uint64        // grows whenever the tip changes other than by a new block
 	deciding chan struct{} // is closed once the last Decisions have their outcome; it may be nil
@@ -45,22 +45,6 @@ func (a *appender) locked(do func() error) error {
 	return do()
 }
 
-// setTip is for a lone signer, whose journal does not have every change of its head.
-func (a *appender) setTip(tip *chain.Header) {
-	a.lock()
-	defer a.unlock()
-	a.tip = tip
-}
-
-func (a *appender) checkOpen() error {
-	a.lock()
-	defer a.unlock()
-	if a.closed {
-		return errMustReopen
-	}
-	return nil
-}
-
 // position is the end of all that was proposed.
 func (a *appender) position() journal.Position {
 	a.lock()
@@ -79,40 +63,38 @@ func (a *appender) moveTo(to *chain.Header) error {
 }
 
 // record adds an entry to the journal, and waits for that.
-func (s *Sequencer) record(e journal.Entry) error {
-	if m := s.member; m != nil {
-		_ = m.drain(m.ctx, 0) // or blocks that it leaves might never reach the node
-	}
-	return s.next.locked(func() error { return s.append(e)() })
+func (m *member) record(e journal.Entry) error {
+	_ = m.drain(m.ctx, 0) // or blocks that it leaves might never reach the node
+	return m.next.locked(func() error { return m.append(e)() })
 }
 
 // proposeDecisions is append for a caller that need not wait.
-func (s *Sequencer) proposeDecisions(decisions journal.Decisions) <-chan error {
-	wait, outcome, done := s.append(journal.Entry{Decisions: &decisions}), make(chan error, 1), make(chan struct{})
+func (m *member) proposeDecisions(decisions journal.Decisions) <-chan error {
+	wait, outcome, done := m.append(journal.Entry{Decisions: &decisions}), make(chan error, 1), make(chan struct{})
 	go func() {
 		defer close(done)
 		outcome <- wait()
 	}()
-	s.next.deciding = done
+	m.next.deciding = done
 	return outcome
 }
 
 // append proposes an entry after the last one. The caller holds the appender's lock,
 // and must call the result, which waits for the outcome.
-func (s *Sequencer) append(e journal.Entry) (outcome func() error) {
-	a := &s.next
-	err := e.Verify(s.cfg.Genesis)
+func (m *member) append(e journal.Entry) (outcome func() error) {
+	a := &m.next
+	err := e.Verify(m.cfg.Genesis)
 	switch {
 	case err != nil:
 	case a.closed:
-		err = errMustReopen
+		err = errSignerClosed
 	case e.MoveTo != nil:
 		err = a.moveTo(e.MoveTo)
-	case e.Decisions != nil && s.member != nil:
-		if err := s.member.log.CheckFormat(e.Decisions.Format()); err != nil {
+	case e.Decisions != nil:
+		if err := m.log.CheckFormat(e.Decisions.Format()); err != nil {
 			return func() error { return err }
 		}
-	case e.Decisions == nil && (a.tip == nil || e.Blocks[0].Header.Parent != a.tip.Hash()):
+	case a.tip == nil || e.Blocks[0].Header.Parent != a.tip.Hash():
 		err = errors.New("it is not a child of the journal's last block")
 	}
 	if err != nil {
@@ -120,11 +102,5 @@ func (s *Sequencer) append(e journal.Entry) (outcome func() error) {
 	}
 	e.After = a.end
 	a.end, a.tip, a.Decisions = e.End(), cmp.Or(e.Tip(), a.tip), *cmp.Or(e.Decisions, &a.Decisions)
-	if s.member != nil {
-		return s.member.replicate(e)
-	}
-	if err = s.journal.Append(e); err != nil && (e.Decisions != nil || e.Invalid != nil) { // the callers of other entries say more
-		err = fmt.Errorf("%w: %w", ErrUndecided, err)
-	}
-	return func() error { return err }
+	return m.replicate(e)
 }

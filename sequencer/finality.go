@@ -10,18 +10,12 @@ import (
 // finalityPeriod is how often a member reads its node's certificate, or hands it another member's.
 const finalityPeriod = time.Second
 
-// certifiedNode is a Node that gives and takes certificates.
-type certifiedNode interface {
-	Certificate(context.Context) (*chain.Certificate, error)
-	ForceCertificate(context.Context, *chain.Certificate) error
-}
-
 // shareFinality brings certificates to a node that is cut off, as the group brings it blocks. Without them its
 // member could forget no block, and would fill its disk. Each has been published already, so it binds as a peer's would.
-func (m *member) shareFinality(node certifiedNode) {
+func (m *member) shareFinality() {
 	var due uint64 // the height that another member's node had a period ago
 	for pause(m.ctx, finalityPeriod) == nil {
-		own, err := promptly(m.ctx, node.Certificate)
+		own, err := promptly(m.ctx, m.cfg.Node.Certificate)
 		if err != nil {
 			continue
 		}
@@ -34,7 +28,7 @@ func (m *member) shareFinality(node certifiedNode) {
 		late := due > 0 && (own == nil || own.Block.Height < due)
 		if due = highest.Block.Height; late || m.contact.lostAt.Load() != nil {
 			ctx, cancel := context.WithTimeout(m.ctx, callTimeout)
-			_ = node.ForceCertificate(ctx, highest) // it is tried again
+			_ = m.cfg.Node.ForceCertificate(ctx, highest) // it is tried again
 			cancel()
 		}
 	}

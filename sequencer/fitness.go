@@ -31,11 +31,8 @@ type lease struct {
 	longest, previous time.Duration
 }
 
-// leave says that a call returns, and that the next should come by a time, unless that is zero. m may be nil.
+// leave says that a call returns, and that the next should come by a time, unless that is zero.
 func (m *member) leave(backBy time.Time) {
-	if m == nil {
-		return
-	}
 	l := &m.lease
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -47,11 +44,8 @@ func (m *member) leave(backBy time.Time) {
 	l.due = l.leftAt.Add(max(allowed, 2*l.longest, 2*l.previous))
 }
 
-// enter says that the caller is back. m may be nil.
+// enter says that the caller is back.
 func (m *member) enter() {
-	if m == nil {
-		return
-	}
 	l := &m.lease
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -76,11 +70,8 @@ func (l *lease) check() error {
 	return fmt.Errorf("for %s its program has neither sealed a block nor called Lead", time.Since(l.leftAt).Round(time.Second))
 }
 
-// beginStep times a wait that no context can be relied on to end. m may be nil.
+// beginStep times a wait that no context can be relied on to end.
 func (m *member) beginStep() (end func()) {
-	if m == nil {
-		return func() {}
-	}
 	m.stepBegan.Store(new(time.Now()))
 	return func() { m.stepBegan.Store(nil) }
 }

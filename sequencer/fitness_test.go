@@ -180,7 +180,7 @@ func coveredAmidFinality(t *testing.T, every int, reachable bool) (covered int) 
 	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
 		a.cfg.Node, b.cfg.Node = certifyingNode{a.node}, strandedNode{certifyingNode{b.node}}
 		if !reachable {
-			b.cfg.Node = struct{ sequencer.Node }{b.cfg.Node}
+			b.cfg.Node = unreachableNode{b.cfg.Node}
 		}
 		a.reopen()
 		b.reopen()
@@ -201,6 +201,11 @@ func coveredAmidFinality(t *testing.T, every int, reachable bool) (covered int) 
 	})
 	return covered
 }
+
+// unreachableNode takes no certificate.
+type unreachableNode struct{ sequencer.Node }
+
+func (unreachableNode) ForceCertificate(context.Context, *chain.Certificate) error { return errDown }
 
 // strandedNode shows a challenge of its own, whose second byte is its final height.
 type strandedNode struct{ certifyingNode }
@@ -240,7 +245,7 @@ func TestNoncesAtAStandbysNodeAreCoveredThoughEveryBlockIsCertified(t *testing.T
 			began := time.Now()
 			a.cfg.Node, b.cfg.Node = certifyingNode{a.node}, patientNode{strandedNode{certifyingNode{b.node}}, began}
 			if !reachable {
-				b.cfg.Node = struct{ sequencer.Node }{b.cfg.Node}
+				b.cfg.Node = unreachableNode{b.cfg.Node}
 			}
 			a.reopen()
 			b.reopen()

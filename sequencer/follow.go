@@ -19,7 +19,7 @@ var errLostBranch = errors.New("the state cannot be unwound from a branch that h
 func (s *Sequencer) follow(ctx context.Context, r *route, final uint64) error {
 	err := s.outlastReadErrors(ctx, func() error { return s.replayOrFetch(ctx, r, final) })
 	proof := s.proofOfLoss(err)
-	if proof != nil && !errors.Is(proof, errLostBranch) && s.chunks != nil && s.maySkipBlocks() {
+	if proof != nil && !errors.Is(proof, errLostBranch) && s.maySkipBlocks() {
 		if salvaged, silent := s.salvageState(ctx, proof); silent != nil {
 			return errors.Join(proof, silent)
 		} else if salvaged {
@@ -47,7 +47,7 @@ func (s *Sequencer) maySkipBlocks() bool {
 
 func (s *Sequencer) replayOrFetch(ctx context.Context, r *route, final uint64) error {
 	first, maySkip := s.cfg.Genesis.First(), s.maySkipBlocks()
-	mayFetch := s.chunks != nil && (maySkip || (s.cfg.Genesis.Moved() && final == first.Height)) // that state passes over no block
+	mayFetch := maySkip || (s.cfg.Genesis.Moved() && final == first.Height) // that state passes over no block
 	if _, interrupted := s.state.Importing(); !interrupted {
 		if err := s.replay(ctx, r, final); !errors.Is(err, api.ErrPruned) || !mayFetch {
 			return err
@@ -57,7 +57,7 @@ func (s *Sequencer) replayOrFetch(ctx context.Context, r *route, final uint64) e
 		return fmt.Errorf("%s holds part of a fetched state, and these settings fetch none; remove it", s.cfg.Dir)
 	}
 	s.cfg.Log.Info("fetching the state, since the node lacks the blocks that lead to it")
-	if _, err := fetchState(ctx, &holdingSource{Node: s.cfg.Node, chunks: s.chunks, at: api.Finalized}, s.cfg.Genesis, s.state); err != nil {
+	if _, err := fetchState(ctx, &holdingSource{Node: s.cfg.Node, at: api.Finalized}, s.cfg.Genesis, s.state); err != nil {
 		return err
 	}
 	if fetched := s.state.Head(); fetched.Height > r.end() || (!maySkip && fetched != first) {
@@ -73,20 +73,6 @@ func (s *Sequencer) replay(ctx context.Context, r *route, final uint64) error {
 		return err
 	}
 	s.state.Finalize(min(final, r.shared))
-	for _, e := range r.unadopted {
-		if e.Height > at.Height || s.member != nil {
-			break
-		}
-		s.own = append(s.own, e.ParentRef())
-		if s.cfg.Replayed != nil { // the state has it, but the caller may have been told that it failed
-			block, err := heldBlock(s.journal, e.Ref())
-			if err != nil {
-				return err
-			}
-			s.cfg.Replayed(block)
-		}
-	}
-	s.carryOnFrom(at)
 	err = s.state.Apply(ctx, func(yield func(statedb.Block, error) bool) {
 		for at.Height < r.end() {
 			block, err := r.child(ctx, at)
@@ -98,9 +84,6 @@ func (s *Sequencer) replay(ctx context.Context, r *route, final uint64) error {
 				return
 			}
 			s.head, at = block.Header, block.Header.Ref()
-			if at.Height >= final {
-				s.carryOnFrom(at)
-			}
 			if s.cfg.Replayed != nil {
 				s.cfg.Replayed(block)
 			}
@@ -110,12 +93,6 @@ func (s *Sequencer) replay(ctx context.Context, r *route, final uint64) error {
 		}
 	})
 	return cmp.Or(err, r.checkReached(at))
-}
-
-func (s *Sequencer) carryOnFrom(block chain.Ref) {
-	if s.member == nil {
-		s.own = append(s.own, block)
-	}
 }
 
 // rejoin unwinds the state to its last block that is on a route. The head is left nil if

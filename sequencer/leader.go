@@ -22,7 +22,10 @@ const (
 )
 
 // leads reports whether the member may still build on its head.
-func (m *member) leads() bool {
+func (m *member) leads() bool { return m.holdsLead() && m.unfit == nil }
+
+// holdsLead reports whether the member leads, and its head is the journal's once all that is under way has committed.
+func (m *member) holdsLead() bool {
 	for len(m.pending) > 0 && m.pending[0].ended() {
 		if m.pending[0].err != nil {
 			return false
@@ -30,7 +33,7 @@ func (m *member) leads() bool {
 		m.noteUnheard(m.pending[0])
 		m.pending = slices.Delete(m.pending, 0, 1)
 	}
-	return m.reigning() && m.unfit == nil && m.doubted == nil
+	return m.reigning() && m.doubted == nil
 }
 
 // reigning reports whether the member has taken over in the present term. Any goroutine may call it.
@@ -159,8 +162,7 @@ func (m *member) takeBackDoubted() {
 	m.pending, m.doubted = nil, nil
 }
 
-// handOver is Sequencer.PassLead.
-func (m *member) handOver(ctx context.Context) error {
+func (m *member) passLead(ctx context.Context) error {
 	if m.failed == nil {
 		if err := m.stepDown(ctx); err != nil {
 			return err
@@ -177,7 +179,12 @@ func (m *member) extend(ctx context.Context, b batch) (proposals []*Proposal, _ 
 	if !m.leads() {
 		return nil, ErrNotLeader
 	}
-	status, err := m.checkFitness(ctx)
+	status, err := m.askStatus(ctx)
+	if err == nil {
+		// A node that hears no peer does not stop the signing, since the other members publish too.
+		// But blocks and proofs then take longer, so after a while another member is let try.
+		m.unfit, err = m.contact.check(m.lastReign.began), m.checkFitness(ctx, status)
+	}
 	if err != nil {
 		m.blame(ctx, err)
 		return nil, err
@@ -191,13 +198,14 @@ func (m *member) extend(ctx context.Context, b batch) (proposals []*Proposal, _ 
 	if err != nil && !errors.Is(err, chain.ErrInvalid) && !errors.Is(err, chain.ErrMismatch) {
 		m.blame(ctx, err) // it is not the draft's fault, but the key's or the disk's
 	}
+	published := func(end journal.Position) error { return m.publisher.await(m.ctx, end).err }
 	for len(sealed) > 0 {
 		count := entryLength(sealed)
 		_ = m.drain(m.ctx, maxPending-1) // the blocks are the head already, so each must get a proposal
 		if b.ahead {
 			b.stream = m.sendAhead(m.ctx, sealed[:count])
 		}
-		proposals, sealed = append(proposals, m.send(sealed[:count], b.stream)), sealed[count:]
+		proposals, sealed = append(proposals, m.send(sealed[:count], b.stream, published)), sealed[count:]
 	}
 	return proposals, err
 }
@@ -213,24 +221,18 @@ func entryLength(blocks []*seal.Sealed) int {
 	return len(blocks)
 }
 
-// checkFitness comes before each block. A node that hears no peer does not stop the signing, since the other
-// members publish too. But blocks and proofs then take longer, so after a while another member is let try.
-func (m *member) checkFitness(ctx context.Context) (api.Status, error) {
-	status, err := m.askStatus(ctx)
-	if err != nil {
-		return status, err
-	}
-	m.unfit = m.contact.check(m.lastReign.began)
+// checkFitness comes before each block.
+func (m *member) checkFitness(ctx context.Context, status api.Status) error {
 	defer m.beginStep()()
 	m.noteFinalized(status.Finalized)
 	if m.isObsolete(m.journal.State().Base, status) {
-		return status, fmt.Errorf("%w: block %s is final, and the group's block %s does not follow it", ErrNodeBehind, status.Finalized, m.head.Ref())
+		return fmt.Errorf("%w: block %s is final, and the signer's block %s does not follow it", ErrNodeBehind, status.Finalized, m.head.Ref())
 	}
-	return status, m.checkRivals(status, m.head, api.TipOf(m.head))
+	return m.checkRivals(status, m.head)
 }
 
-// send proposes one entry of blocks.
-func (m *member) send(blocks []*seal.Sealed, streamed *stream) *Proposal {
+// send proposes one entry of blocks. Published waits until the node has taken the journal up to some end.
+func (m *member) send(blocks []*seal.Sealed, streamed *stream, published func(journal.Position) error) *Proposal {
 	p := newProposal(blocks, streamed)
 	withdraw := m.publisher.expect(p)
 	m.next.lock()
@@ -242,7 +244,7 @@ func (m *member) send(blocks []*seal.Sealed, streamed *stream) *Proposal {
 		err := outcome()
 		committed := err == nil
 		if committed {
-			err = m.publisher.await(m.ctx, end).err
+			err = published(end)
 		} else {
 			err = fmt.Errorf("block %s: %w", p.Block(), err)
 		}

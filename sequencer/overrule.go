@@ -29,13 +29,13 @@ func (c *Conflict) Error() string {
 func (c *Conflict) Unwrap() error { return c.Reason }
 
 // Overrule ends a Conflict, by one entry in the journal. It gives up an invalid block and its descendants, unless one
-// is settled; a lone signer must then be opened again. Or it has the next block outweigh another
+// is settled; a lone signer must then call Lead, or be opened again. Or it has the next block outweigh another
 // signer's header, if that adds at most 2^32. It takes no other block, and does nothing for one that it has taken before.
 //
 // Who may call it, and its errors, are as for Settle. A group gives up a block even while
 // some members run release 28fb20fa, if its leader does not, but outweighs a header only once none does.
 func (s *Sequencer) Overrule(ctx context.Context, block chain.Hash) error {
-	return s.commands().Overrule(ctx, block)
+	return s.log.Overrule(ctx, block)
 }
 
 func (c commands) Overrule(ctx context.Context, block chain.Hash) error {
@@ -88,11 +88,7 @@ func (c commands) giveUp(ctx context.Context, now journal.State, invalid *chain.
 	if err := c.append(journal.Entry{MoveTo: parent, Invalid: invalid})(); err != nil {
 		return err
 	}
-	if c.member != nil {
-		c.member.reign.Store(nil)
-	} else {
-		c.next.closed = true // its head is on the branch that it has given up
-	}
+	c.reign.Store(nil) // its head is on the branch that it has given up
 	return nil
 }
 
@@ -103,11 +99,9 @@ func (c commands) findRival(ctx context.Context, block chain.Hash) (api.Tip, err
 		return api.Tip{}, err
 	}
 	known := []api.Tip{status.Best}
-	if c.member != nil {
-		others, _ := c.member.log.Others()
-		for _, s := range append(others, c.member.silentNodes.get()...) {
-			known = append(known, bestOf(s))
-		}
+	others, _ := c.log.Others()
+	for _, s := range append(others, c.silentNodes.get()...) {
+		known = append(known, bestOf(s))
 	}
 	tip := c.next.tip
 	if tip == nil {

@@ -41,6 +41,9 @@ func (m *member) loadOwnNodes() {
 // noteOwnNodes remembers which nodes are the members', since one that stops or is replaced no longer says so.
 func (m *member) noteOwnNodes(status api.Status) {
 	others, _ := m.log.Others()
+	if len(others) == 0 {
+		return
+	}
 	before := len(m.ownNodes)
 	for _, s := range append(others, journal.Standing{Neighbours: status.Neighbours}) {
 		if s.Neighbours != nil {

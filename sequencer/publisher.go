@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer/journal"
@@ -27,13 +26,14 @@ const (
 // errWithheld is no fault of the member's.
 var errWithheld = errors.New("a majority of the group has restarted or is silent, so the node is handed no block until a leader has checked the journal against the network")
 
-// publisher is the goroutine that hands a member's node each committed block, whoever leads and whatever the
+// publisher hands a member's node each committed block. In a larger group it does so whoever leads and whatever the
 // caller is doing. It reads only the journal, so no other block can leave the group.
 //
 // A journal that is in doubt may end with a deposed leader's rivals of confirmed blocks. Only takeOver can tell,
 // so a leader's publisher waits for that, and a standby's until the group is current.
 type publisher struct {
-	s *Sequencer // of which it uses only what is safe beside the caller's goroutine
+	s       *Sequencer    // of which it uses only what is safe beside the caller's goroutine
+	timeout time.Duration // for each block, unless zero
 
 	turn       chan struct{}    // is a lock for these four, which is held while the node is called
 	handed     chain.Ref        // the last block that the node has taken; zero after an error
@@ -55,8 +55,9 @@ type delivery struct {
 
 func (p *publisher) run(ctx context.Context) {
 	for ticks, check := time.Tick(checkPeriod), false; ; {
-		_, elected := p.s.cfg.Group.Lead()
+		_, elected := p.s.log.Lead()
 		committed := p.s.journal.State().Changed
+		p.resend()
 		_ = p.publish(ctx, check, journal.Position{}) // see failure
 		select {
 		case <-ctx.Done():
@@ -88,15 +89,14 @@ func (p *publisher) publish(ctx context.Context, check bool, checked journal.Pos
 	}
 	// The group must be current on both sides of this read. An entry that makes it so may
 	// also leave this tip, and one that commits once it no longer is may be a rival.
-	current := p.s.cfg.Group.Current()
+	current := p.s.log.Current()
 	now := p.s.journal.State()
-	if current = current && p.s.cfg.Group.Current(); current {
+	if current = current && p.s.log.Current(); current {
 		checked = now.End
 	}
 	if p.vouched = cmp.Or(checked, p.vouched); now.Base == nil {
 		return nil
 	}
-	p.resend()
 	d := p.deliver(ctx, now, current, false)
 	if errors.Is(d.err, chain.ErrInvalid) || (d.err == nil && check) {
 		d = p.deliver(ctx, now, current, true)
@@ -109,7 +109,9 @@ func (p *publisher) publish(ctx context.Context, check bool, checked journal.Pos
 // resend has a member that has just been elected send the segments of the last blocks that its node was handed.
 // Otherwise one that the last leader's node had sent in part would hold up all later ones, until nodes fetched it by hash.
 func (p *publisher) resend() {
-	lead, _ := p.s.cfg.Group.Lead()
+	p.turn <- struct{}{}
+	defer func() { <-p.turn }()
+	lead, _ := p.s.log.Lead()
 	if !lead.Elected || lead.Term < p.resentTerm || p.handed == (chain.Ref{}) {
 		return
 	}
@@ -139,6 +141,11 @@ func (p *publisher) deliver(ctx context.Context, now journal.State, current, che
 	tip := now.Base
 	base, path := p.s.journal.Path(p.handed, tip.Ref())
 	follows := base == p.handed
+	if !follows {
+		if unwoundTo, _ := p.s.journal.Path(tip.Ref(), p.handed); unwoundTo == tip.Ref() {
+			path, follows = nil, true
+		}
+	}
 	p.handed = chain.Ref{}
 	inDoubt := (len(path) > 0 || !follows) && !current
 	if check || !follows || inDoubt {
@@ -146,10 +153,11 @@ func (p *publisher) deliver(ctx context.Context, now journal.State, current, che
 		if err == nil && (!follows || !keepsUp(status, tip)) {
 			path, err = p.s.pathFromNode(ctx, status, tip)
 		}
-		if err == nil && inDoubt && p.s.isRival(status.Best, api.TipOf(tip)) {
-			// A majority may have lost that block, and have committed a deposed leader's in its place.
-			if path, err = p.s.pathFromNode(ctx, status, tip); len(path) > 0 {
-				err = fmt.Errorf("%w: it knows of block %s, which beats the group's block %s", ErrNodeBehind, status.Best.Ref(), tip.Ref())
+		if best := status.Best.Ref(); err == nil && inDoubt && p.s.mayBeLost(status.Best) {
+			// That block may be confirmed, and the journal's a deposed leader's, or signed while the node was down.
+			if path, err = p.s.pathFromNode(ctx, status, tip); len(path) > 0 && best != path[0].ParentRef() {
+				err = &Conflict{best, fmt.Errorf("%w: it knows of another signer's block %s, which the journal's blocks up to %s would replace; "+
+					"a lone signer gives those up if its journal is removed", ErrNodeBehind, best, tip.Ref())}
 			}
 		}
 		if err != nil {
@@ -188,8 +196,11 @@ func (p *publisher) failure() error {
 }
 
 func (p *publisher) submit(ctx context.Context, ref chain.Ref, whole bool) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+	if p.timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, p.timeout)
+		defer cancel()
+	}
 	p.mu.Lock()
 	own := p.own[ref]
 	var sealed seal.Sealed
@@ -207,7 +218,7 @@ func (p *publisher) submit(ctx context.Context, ref chain.Ref, whole bool) error
 	if whole {
 		return p.s.cfg.Node.SubmitBlock(ctx, sealed.Block)
 	}
-	if lead, _ := p.s.cfg.Group.Lead(); own == nil && lead.Elected {
+	if lead, _ := p.s.log.Lead(); own == nil && lead.Elected {
 		// Its signer may have died before it was published. If the key fails, the block still goes whole.
 		sealed.Segments = p.s.segmentsOf(ctx, sealed.Block)
 		_ = p.resent.wait(ctx) // which only keeps the order

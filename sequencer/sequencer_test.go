@@ -43,6 +43,7 @@ func TestMain(m *testing.M) {
 
 // fakeNode takes what a node would, and keeps the last chain that it was handed.
 type fakeNode struct {
+	plainNode
 	mu       sync.Mutex
 	blocks   []*chain.Block
 	segments []*segment.Segment // of the latest attempt

@@ -18,18 +18,11 @@ import (
 // error. One that matches api.ErrRejected has changed nothing, and any other wraps ErrUndecided.
 // A group rejects it until every member has run a release later than 28fb20fa. With NoJournal it holds only until Close.
 func (s *Sequencer) Settle(ctx context.Context, block chain.Ref) error {
-	return s.commands().Settle(ctx, block)
+	return s.log.Settle(ctx, block)
 }
 
-func (s *Sequencer) commands() journal.Commands {
-	if s.cfg.Group != nil {
-		return s.cfg.Group
-	}
-	return commands{s}
-}
-
-// commands are carried out by a leader or a lone signer. They run beside the caller's goroutine, so they never use the state.
-type commands struct{ *Sequencer }
+// commands are carried out by a leader. They run beside the caller's goroutine, so they never use the state.
+type commands struct{ *member }
 
 var errNotBuilding = errors.New("the signer is not open, or the group's leader has not taken over; try again, or read the status")
 
@@ -59,11 +52,7 @@ func (c commands) Settle(ctx context.Context, block chain.Ref) error {
 
 // committedTip is an ancestor of the appender's tip, whose lock the caller holds. It is nil unless this signer builds on that.
 func (c commands) committedTip() *chain.Header {
-	if c.next.closed {
-		return nil
-	} else if c.member == nil {
-		return c.next.tip
-	} else if c.next.tip != nil && c.member.reigning() {
+	if !c.next.closed && c.next.tip != nil && c.reigning() {
 		return c.journal.State().Base
 	}
 	return nil
@@ -147,20 +136,20 @@ func (s *Sequencer) descends(ctx context.Context, block, ancestor chain.Ref) (bo
 
 // keepSettled comes before the signer carries on from a tip that it has not just built.
 // It fails if that lacks the settled block, unless a certificate has passed that or ruled it out.
-func (s *Sequencer) keepSettled(ctx context.Context, status api.Status, tip *chain.Header) error {
-	decisions, final := s.journal.State().Decisions, highestFinal(status)
+func (m *member) keepSettled(ctx context.Context, status api.Status, tip *chain.Header) error {
+	decisions, final := m.journal.State().Decisions, highestFinal(status)
 	settled := decisions.Settled
 	if settled.Height <= final.Height {
 		return nil
 	}
-	kept, err := s.descends(ctx, tip.Ref(), settled)
+	kept, err := m.descends(ctx, tip.Ref(), settled)
 	switch {
 	case kept:
 		return nil
-	case s.journal.Excludes(settled, final) || s.isRuledOutBelowJournal(ctx, settled, final):
-		s.cfg.Log.Warn("a certificate has ruled out the settled block", "settled", settled, "final", final)
+	case m.journal.Excludes(settled, final) || m.isRuledOutBelowJournal(ctx, settled, final):
+		m.cfg.Log.Warn("a certificate has ruled out the settled block", "settled", settled, "final", final)
 		decisions.Settled = final
-		return s.record(journal.Entry{Decisions: &decisions})
+		return m.record(journal.Entry{Decisions: &decisions})
 	case err != nil:
 		return err
 	}

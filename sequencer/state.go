@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/api"
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/outage"
@@ -75,11 +74,9 @@ func (s *Sequencer) openState() error {
 
 // closeState is for a state that has failed. What it does not save is in the journal or at the node.
 func (s *Sequencer) closeState() {
-	if m := s.member; m != nil {
-		m.forgetting.Lock() // so that no save meets a closed state
-		defer m.forgetting.Unlock()
-		m.saveErr = nil
-	}
+	s.member.forgetting.Lock() // so that no save meets a closed state
+	defer s.member.forgetting.Unlock()
+	s.member.saveErr = nil
 	if s.state != nil && !s.stateClosed {
 		_ = s.state.Close()
 	}
@@ -127,22 +124,6 @@ func (s *Sequencer) checkStateAfter(err error) {
 	}
 }
 
-func (s *Sequencer) needsRecovery() bool {
-	return s.stateClosed || s.fence.Met() != nil || s.state.Head() != s.head.Ref()
-}
-
-// recoverState brings a lone signer's state back to its head, after reads have failed.
-func (s *Sequencer) recoverState(ctx context.Context, final uint64) error {
-	if !s.needsRecovery() {
-		return nil
-	}
-	head, own, replayed := s.head, s.own, s.cfg.Replayed
-	defer func() { s.head, s.own, s.cfg.Replayed = head, own, replayed }()
-	s.cfg.Replayed = nil // the caller has all these blocks
-	s.closeState()
-	return s.follow(ctx, s.routeTo(head, chain.Ref{}), final)
-}
-
 // isDamage reports whether an error shows wrong or missing bytes, or a sector that has stayed unreadable.
 func (s *Sequencer) isDamage(err error) bool {
 	if isReadError(err) {
@@ -165,7 +146,7 @@ func (s *Sequencer) proofOfLoss(err error) error {
 // salvageState keeps what is sound in a damaged state as an unfinished fetch, and reports whether that could be done.
 // It fails, and gives up nothing, while the node cannot supply the rest but may later.
 func (s *Sequencer) salvageState(ctx context.Context, damage error) (bool, error) {
-	final, _, err := s.chunks.StateChunk(ctx, proof.Prefix{Len: proof.MaxPrefixBits})
+	final, _, err := s.cfg.Node.StateChunk(ctx, proof.Prefix{Len: proof.MaxPrefixBits})
 	if err != nil && (errors.Is(err, api.ErrNotLive) || !s.nodeAnswers(ctx)) {
 		return false, err
 	} else if err != nil || final.Height == 0 { // a node of the first release serves no state

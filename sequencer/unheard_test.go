@@ -23,6 +23,10 @@ func (n answerlessNode) SubmitBlock(ctx context.Context, b *chain.Block) error {
 	return errors.Join(n.fakeNode.SubmitBlock(ctx, b), syscall.ECONNRESET)
 }
 
+func (n answerlessNode) SubmitHeader(ctx context.Context, h *chain.Header) error {
+	return errors.Join(n.fakeNode.SubmitHeader(ctx, h), syscall.ECONNRESET)
+}
+
 func TestOpenTellsOfABlockThatAFailedOpenHandedOver(t *testing.T) {
 	withRig(t, false, func(r *rig) {
 		var failing atomic.Bool

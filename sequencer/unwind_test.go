@@ -144,3 +144,14 @@ func TestNoUnwindGoesBelowABlockThatTheNodeHasJustFinalized(t *testing.T) {
 		}
 	})
 }
+
+func TestALoneSignerThatIsOpenedBeforeItsNextBlockCarriesOnFromTheHeadThatItLeft(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+		a.goAlone()
+		fork, tip := a.seal(1), a.seal(2)
+		g.check(a.Unwind(fork))
+		if a.reopen(); a.Head().Ref() != tip.Ref() {
+			g.Error("it is at block", a.Head().Ref())
+		}
+	})
+}

@@ -21,8 +21,7 @@ func (m *member) checkWitnesses(status api.Status) error {
 	m.noteOwnNodes(status)
 	m.noteSilentNodes(status)
 	if !m.hearsPeers(status) && !(m.hasListened() && m.log.Released()) { // the machines that were given up may be among its pins
-		return fmt.Errorf("%w: a majority of the group has restarted or is silent, so its disks may be old, and the node has not been hearing its peers for %s; "+
-			"bring them back, take out a pin that is gone (tessel peers remove), or if no disk was restored, open with AllowIsolated", ErrNodeBehind, settleTime)
+		return errNoContact
 	}
 	if status.Best.Ref() != status.Head && m.mayBeLost(status.Best) {
 		return &Conflict{status.Best.Ref(), fmt.Errorf("%w: it knows of block %s, which the journal lacks, and has not applied it", ErrNodeBehind, status.Best.Ref())}
@@ -62,11 +61,6 @@ func (m *member) checkOtherNodes(status api.Status, others []journal.Standing, m
 // mayWait reports whether the other members' nodes still get time to hear their peers.
 func (m *member) mayWait() bool {
 	return m.needsContact() && time.Since(m.openedAt) < patience+settleTime
-}
-
-// mayBeLost reports whether a node's best header may be that of a confirmed block which the journal has lost.
-func (m *member) mayBeLost(best api.Tip) bool {
-	return best.Weight > 0 && !m.isOverruled(best.Ref()) && m.journal.Recall(best.Ref()) == nil
 }
 
 func peerCount(status api.Status) int { return status.Peers.Inbound + status.Peers.Outbound }

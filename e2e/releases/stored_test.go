@@ -2,6 +2,7 @@ package releases
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"maps"
 	"net/netip"
@@ -99,7 +100,7 @@ func TestAReleasedSequencerCarriesOnFromItsDirAndJournal(t *testing.T) {
 		n := u.start(t, "pruned")
 		own := client.New(n.SubmitURL())
 		defer own.Close()
-		s, err := sequencer.Open(t.Context(), u.sequencerConfig(struct{ sequencer.Node }{own})) // from which no state can be fetched
+		s, err := sequencer.Open(t.Context(), u.sequencerConfig(statelessNode{own}))
 		check(t, err)
 		defer func() { check(t, s.Close()) }()
 		if last := u.Blocks[len(u.Blocks)-1].Header; s.Head().Ref() != last.Ref() || last.Height <= u.Statuses["pruned"].Head.Height {
@@ -150,7 +151,7 @@ func TestAReleasedSequencerBuildsADamagedDirAgain(t *testing.T) {
 		u := unpack(t, Stopped)
 		u.remove(t, "sequencer/state/"+lost)
 		own := client.New(u.start(t, "archive").SubmitURL())
-		s, err := sequencer.Open(t.Context(), u.sequencerConfig(struct{ sequencer.Node }{own}))
+		s, err := sequencer.Open(t.Context(), u.sequencerConfig(statelessNode{own}))
 		check(t, err)
 		if last := u.Blocks[len(u.Blocks)-1].Header; s.Head().Ref() != last.Ref() {
 			t.Errorf("without %s the sequencer is at %s, and its journal ended at %s", lost, s.Head().Ref(), last.Ref())
@@ -350,4 +351,15 @@ func check(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+// statelessNode is one from which no state can be fetched.
+type statelessNode struct{ *client.Client }
+
+func (statelessNode) StateChunk(context.Context, proof.Prefix) (*chain.Header, *proof.Chunk, error) {
+	return nil, nil, api.ErrPruned
+}
+
+func (n statelessNode) HeldStateChunk(ctx context.Context, _ api.BlockID, prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
+	return n.StateChunk(ctx, prefix)
 }

@@ -130,7 +130,7 @@ class Machine:
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
         tls.load_cert_chain(certificate, path)
-        tls.set_alpn_protocols([f"tessel-group/{format}/calls/{hexed(self.group.net.signer.genesis.hash)}" for format in (2, 1)])
+        tls.set_alpn_protocols([f"tessel-group/{format}/calls/{hexed(self.group.net.signer.genesis.hash)}" for format in (3, 2, 1)])
         with contextlib.suppress(OSError), tls.wrap_socket(socket.create_connection((self.ip, GROUP_PORT), 10)) as s:
             s.sendall(b'{"Op": "report"}\n')
             return bool(s.recv(4096))  # even an error shows that the key was let in

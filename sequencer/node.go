@@ -7,7 +7,21 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
+	"github.com/tessel-network/tessel/seal"
 )
+
+// Node is the sequencer's own node: a *client.Client of its --submit port or its admin socket.
+// A wrapper should embed that. It is used by several goroutines at once.
+type Node interface {
+	seal.Node
+	Status(context.Context) (api.Status, error)
+	Header(context.Context, api.BlockID) (*chain.Header, error)
+	Block(context.Context, api.BlockID) (*chain.Block, error)
+	StateChunk(context.Context, proof.Prefix) (*chain.Header, *proof.Chunk, error)
+	HeldStateChunk(context.Context, api.BlockID, proof.Prefix) (*chain.Header, *proof.Chunk, error)
+	Certificate(context.Context) (*chain.Certificate, error)
+	ForceCertificate(context.Context, *chain.Certificate) error
+}
 
 // gaplessNode is a Node that calls a final block pruned if it lacks it. It may
 // never fill such a gap, and its state makes up for that as it does for pruning.
@@ -35,31 +49,18 @@ func readPastGap[T any](ctx context.Context, node Node, at api.BlockID, read fun
 	return found, err
 }
 
-// chunkSource is a Node that serves its finalized block's state.
-type chunkSource interface {
-	StateChunk(context.Context, proof.Prefix) (*chain.Header, *proof.Chunk, error)
-}
-
-// chunkHolder is a Node that keeps a final block's state, and all later blocks, for as long as it is asked for that state and a while after.
-type chunkHolder interface {
-	HeldStateChunk(context.Context, api.BlockID, proof.Prefix) (*chain.Header, *proof.Chunk, error)
-}
-
 // holdingSource is a stateSource that stays at one block, so that pruning cannot outrun it.
 // A node may end or refuse that, as for want of disk. The fetch then moves on with finality.
 type holdingSource struct {
 	Node
-	chunks chunkSource
-	at     api.BlockID
+	at api.BlockID
 }
 
 func (s *holdingSource) StateChunk(ctx context.Context, prefix proof.Prefix) (*chain.Header, *proof.Chunk, error) {
-	if holder, ok := s.chunks.(chunkHolder); ok {
-		if header, chunk, err := holder.HeldStateChunk(ctx, s.at, prefix); err == nil {
-			s.at = api.AtHash(header.Hash())
-			return header, chunk, nil
-		}
-		s.at = api.Finalized
+	if header, chunk, err := s.HeldStateChunk(ctx, s.at, prefix); err == nil {
+		s.at = api.AtHash(header.Hash())
+		return header, chunk, nil
 	}
-	return s.chunks.StateChunk(ctx, prefix)
+	s.at = api.Finalized
+	return s.Node.StateChunk(ctx, prefix)
 }
