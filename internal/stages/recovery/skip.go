@@ -172,7 +172,7 @@ func (r *Recovery) WatchNextBlock() {
 	ownDelay := r.loop.StateBusy() || r.applier.Gathering() || r.saver.StalledFor(outageTime)
 	r.applier.Yield(r.pace.outrun && k.hasRoom)
 	if r.pace.outrun {
-		r.skipOnceIdle(target, "peers can deliver the state much sooner than the blocks that the node lacks, so it will fetch that")
+		r.skipOnceIdle(target, "the next blocks come too slowly to catch up with, or are too many, and peers deliver the state much sooner, so the node will fetch that")
 		return
 	}
 	if target < 0 || ownDelay || r.pace.crowdsOutBlocks() {
