@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // manyPagesLimits give a small state thousands of pages in each of its shards.
@@ -45,4 +47,44 @@ func TestOpeningReadsASubtreeAtATimeAndWritesNoPage(t *testing.T) {
 		t.Errorf("%d reads and %d writes of pages gave %+v", reads.Load(), writes.Load(), s.Stats())
 	}
 	must(t, errors.Join(s.Scrub(t.Context()), s.Close()))
+}
+
+func TestAfterLongAtTheTipOpeningReadsLessThanTwoTrees(t *testing.T) {
+	testmark.Long(t)
+	l, fs, workload := defaultLimits, vfs.NewMem(), refchain.New(1, refchain.Reference)
+	l.residentLevels, l.minRedoBytes, l.minFileBytes, l.minSweepBytes = 4, 32<<10, 32<<10, 64<<10
+	const memory = 4 << 20 // as 14 GB are to the full-size state
+	source, err := open(tinyOptions(vfs.NewMem(), 1<<30), defaultLimits)
+	must(t, err)
+	for range 250 {
+		_, diff := workload.Next(refchain.Full)
+		produce(t, source, diff)
+		source.Finalize(source.Head().Height)
+	}
+	view, err := source.View(Latest)
+	must(t, err)
+	s, err := open(tinyOptions(fs, memory), l)
+	must(t, err)
+	for missing := []proof.Prefix{{}}; len(missing) > 0; { // in path order, as a node that joins
+		chunk, err := view.Export(missing[0], proof.MaxChunkBytes)
+		must(t, err)
+		must(t, s.Import(chunk))
+		missing = Without(missing, chunk.Prefix)
+	}
+	must(t, s.FinishImport(t.Context(), Each(), view.Block, view.Root, view.Block))
+	for range 12 {
+		for range 100 {
+			_, diff := workload.Next(refchain.Shape{Writes: 100})
+			produce(t, s, diff)
+			s.Finalize(s.Head().Height)
+		}
+		must(t, s.Flush())
+		read, tree := int64(0), s.Stats().MemoryBytes
+		for _, shard := range s.versions.latest().redo.saved.shards {
+			read += shard.bytes
+		}
+		if log := s.disk.logs[pageLog].diskBytes(); read > 2*tree || log > maxLogTrees*tree {
+			t.Fatalf("with a tree of %d bytes, opening would read %d, and the page log has %d", tree, read, log)
+		}
+	}
 }

@@ -17,12 +17,16 @@ type savedTree struct {
 type savedShard struct {
 	pointer
 	floor uint64 // the lowest address that it needs
+	bytes int64  // about what opening it reads
 }
 
 const (
-	// A byte of whole copies is written for so many other bytes of the page log. So that log is at most three
-	// trees long, and opening reads two. With 1 it would be two and 1.5, for a third more writing.
+	// At most a byte of whole copies is written for so many other bytes of the page log. That can keep the log three trees long.
 	deltasPerCopy = 2
+	// It may be maxLogTrees long, which leaves room to copy each shard when that is cheapest. See journal/joining-at-scale.md.
+	maxLogTrees = 5
+	// A copy is worth making if it cuts what opening reads of its shard by this factor.
+	leastCopyGain = 2
 	// deltaWeight is what the smallest delta counts for, since it takes a read.
 	deltaWeight = 4 << 10
 )
@@ -44,14 +48,16 @@ func shardsOf(list []shard, n *node, at proof.Prefix, levels uint8) []shard {
 func (d *disk) savedAs(root *node) *savedTree {
 	saved := &savedTree{shards: map[proof.Prefix]savedShard{}, logEnd: d.logs[pageLog].end.Load()}
 	for _, s := range shardsOf(nil, root, proof.Prefix{}, d.limits.residentLevels) {
-		if s.stored {
-			saved.add(s)
+		if s.stored { // half of its age is a guess that holds if the shards take turns
+			saved.add(s, d.limits.indexBytes(s.totals)+int64(saved.logEnd-s.oldest[pageLog])/2>>d.limits.residentLevels)
 		}
 	}
 	return saved
 }
 
-func (t *savedTree) add(s shard) { t.shards[s.at] = savedShard{pointerIn(s.data), s.oldest[pageLog]} }
+func (t *savedTree) add(s shard, bytes int64) {
+	t.shards[s.at] = savedShard{pointerIn(s.data), s.oldest[pageLog], bytes}
+}
 
 func (t *savedTree) floor() uint64 {
 	floor := uint64(noAddress)
@@ -70,8 +76,8 @@ type treeSaver struct {
 	record  []byte
 }
 
-// newTreeSaver chooses the shards to be written whole: those for which that is cheaper or the only way, and the
-// oldest few of the rest. With afresh set it chooses all.
+// newTreeSaver chooses the shards to be written whole: those for which that is cheaper or the only way, and a
+// few of the rest. With afresh set it chooses all.
 func (d *disk) newTreeSaver(v *version, afresh bool) *treeSaver {
 	last, changes := v.ownRedo().sinceSaved()
 	t := &treeSaver{disk: d, changes: changes, bases: map[proof.Prefix]savedShard{}, saved: &savedTree{shards: map[proof.Prefix]savedShard{}}}
@@ -88,11 +94,12 @@ func (d *disk) newTreeSaver(v *version, afresh bool) *treeSaver {
 		// An ancestor's checkpoint need not be the last, and then its files may be gone.
 		base, ok := last.shards[s.at]
 		if ok && !afresh && !s.stored && s.at.Len == d.limits.residentLevels && size < s.memoryBytes && base.floor >= lowest {
+			base.bytes += size
 			chained, t.bases[s.at] = append(chained, s), base
 			grown += max(size, min(size, 1)*min(deltaWeight, s.memoryBytes/4))
 		}
 	}
-	slices.SortStableFunc(chained, func(a, b shard) int { return cmp.Compare(t.bases[a.at].floor, t.bases[b.at].floor) })
+	chained = t.worthCopying(chained, end, v.root.memoryBytes)
 	credit := last.credit + grown/deltasPerCopy
 	for ; len(chained) > 0 && credit >= chained[0].memoryBytes; chained = chained[1:] {
 		credit -= chained[0].memoryBytes
@@ -104,9 +111,26 @@ func (d *disk) newTreeSaver(v *version, afresh bool) *treeSaver {
 	return t
 }
 
+// worthCopying returns those of some shards that are to be written whole, the most urgent first. They are the ones that would shrink
+// most: the sweep has just been through them, so few leaves wait there. But they are the oldest, if the log would otherwise grow too long.
+func (t *treeSaver) worthCopying(chained []shard, logEnd uint64, treeBytes int64) []shard {
+	slices.SortStableFunc(chained, func(a, b shard) int { return cmp.Compare(t.bases[a.at].floor, t.bases[b.at].floor) })
+	copied := int64(0)
+	for _, s := range chained {
+		if copied += s.memoryBytes; int64(logEnd-t.bases[s.at].floor)+(deltasPerCopy+1)*copied > maxLogTrees*treeBytes {
+			return chained
+		}
+	}
+	gain := func(s shard) float64 { return float64(t.bases[s.at].bytes) / float64(s.memoryBytes) }
+	slices.SortStableFunc(chained, func(a, b shard) int { return cmp.Compare(gain(b), gain(a)) })
+	return slices.DeleteFunc(chained, func(s shard) bool { return gain(s) < leastCopyGain })
+}
+
 // save appends what stands for a shard.
 func (t *treeSaver) save(b []byte, s shard) []byte {
+	bytes := s.memoryBytes
 	if base, ok := t.bases[s.at]; ok {
+		bytes = base.bytes
 		if changes := t.changes[s.at]; len(changes) > 0 {
 			t.record = append(append(t.record[:0], deltaTag), make([]byte, pointerBytes)...)
 			base.put(t.record[1:])
@@ -120,7 +144,7 @@ func (t *treeSaver) save(b []byte, s shard) []byte {
 		base.put(s.data)
 	}
 	s.node = t.aside().store(s.node, s.at.Len)
-	t.saved.add(s)
+	t.saved.add(s, bytes)
 	t.saved.logEnd = t.logs[pageLog].end.Load()
 	return t.encode(b, s.node, s.at.Len, s.at.Len)
 }
