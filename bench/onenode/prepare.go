@@ -151,7 +151,7 @@ func finalBelow(headers []*chain.Header) *chain.Certificate {
 }
 
 func openBlocks(dir string) (*blockstore.Store, error) {
-	return blockstore.Open(blockstore.Options{FS: vfs.Default, Dir: filepath.Join(dir, node.BlocksDir), Genesis: network.Genesis.Block().Header.Hash()})
+	return blockstore.Open(blockstore.Options{FS: vfs.Default, Dir: filepath.Join(dir, node.BlocksDir), Genesis: network.Genesis.Origin().Header.Hash()})
 }
 
 func withState(dir string, memoryBytes int, f func(*statedb.Store) error) error {
