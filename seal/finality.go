@@ -3,8 +3,10 @@ package seal
 import (
 	"context"
 	"crypto"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,6 +18,7 @@ import (
 type WatcherNode interface {
 	CheckCertifiable(ctx context.Context, block, previous chain.Ref) error
 	ForceCertificate(context.Context, *chain.Certificate) error
+	Rules(context.Context) (*chain.Record, error)
 }
 
 // Settler is whoever signs the chain's blocks: a *sequencer.Sequencer, or from another process a group.Control.
@@ -42,12 +45,17 @@ var ErrNoSettler = errors.New("the watcher has no Settler: set that to the *sequ
 type Watcher struct {
 	Network chain.Network
 	Key     crypto.Signer // an Ed25519 key, such as ReadKey's or one in an HSM
-	Settler Settler       // which Certify requires
+	// Keys, if set, lists further keys. Once the node's rules record has another finality key, Certify makes that one of these the Key.
+	Keys    func() []crypto.Signer
+	Settler Settler // which Certify requires
 	// Dir is a directory of the watcher's own, in which each certificate is durably saved before
 	// it is returned or submitted. Without one, carrying Last across a restart is the caller's job.
 	Dir  string
 	FS   vfs.FS    // under Dir; nil means the operating system's
 	Last chain.Ref // the highest block declared final so far; each call raises it to the one in Dir
+
+	retired []crypto.PublicKey // that Key has been
+	ownLast bool               // Key is known to have signed Last
 }
 
 // Certify declares a block final, and returns once a node has saved the certificate. Each call takes these steps:
@@ -62,6 +70,9 @@ type Watcher struct {
 func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref) error {
 	if w.Settler == nil {
 		return notFinalizing(block, ErrNoSettler)
+	}
+	if err := w.followRules(ctx, node); err != nil {
+		return w.refused(block, err)
 	}
 	unlock, err := w.open(func(saved chain.Ref) error { return node.CheckCertifiable(ctx, saved, chain.Ref{}) })
 	if err != nil {
@@ -85,6 +96,31 @@ func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref
 	}
 	if err := node.ForceCertificate(ctx, certificate); err != nil {
 		return unfinished(block, "is settled, and its certificate may be public", err)
+	}
+	return nil
+}
+
+// followRules goes over to the finality key of the node's rules record. The old key's certificates then count no more, and one may be wrong.
+func (w *Watcher) followRules(ctx context.Context, node WatcherNode) error {
+	r, err := node.Rules(ctx)
+	if r == nil || err != nil {
+		return err
+	}
+	isListed := func(key crypto.Signer) bool { return ed25519.PublicKey(r.FinalityKey).Equal(key.Public()) }
+	if isListed(w.Key) {
+		return nil
+	}
+	var keys []crypto.Signer
+	if w.Keys != nil {
+		keys = w.Keys()
+	}
+	i := slices.IndexFunc(keys, isListed)
+	if i < 0 {
+		return fmt.Errorf("rules record %s has the finality key %s, which the watcher lacks; give it that as Key, or by Keys", r.ID(), r.FinalityKey)
+	}
+	w.retired, w.Key = append(w.retired, w.Key.Public()), keys[i]
+	if c := r.FinalityCertificate(); c != nil && w.ownLast {
+		w.Last = c.Block
 	}
 	return nil
 }
@@ -154,6 +190,6 @@ func (w *Watcher) sign(block chain.Ref) (*chain.Certificate, error) {
 	if err := w.save(certificate); err != nil {
 		return nil, fmt.Errorf("saving its certificate in %s: %w", w.Dir, err)
 	}
-	w.Last = block
+	w.Last, w.ownLast = block, true
 	return certificate, nil
 }

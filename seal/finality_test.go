@@ -3,6 +3,7 @@ package seal_test
 import (
 	"context"
 	"crypto"
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"os"
@@ -30,7 +31,10 @@ var (
 type watchedNode struct {
 	asked     func()
 	submitted []*chain.Certificate
+	record    *chain.Record
 }
+
+func (n *watchedNode) Rules(context.Context) (*chain.Record, error) { return n.record, nil }
 
 func (n *watchedNode) CheckCertifiable(_ context.Context, block, _ chain.Ref) error {
 	if n.asked != nil {
@@ -44,6 +48,9 @@ func (n *watchedNode) CheckCertifiable(_ context.Context, block, _ chain.Ref) er
 
 func (n *watchedNode) ForceCertificate(_ context.Context, c *chain.Certificate) error {
 	n.submitted = append(n.submitted, c)
+	if n.record != nil && c.SignedBy(ed25519.PublicKey(n.record.FinalityKey)) {
+		return nil
+	}
 	return network.Genesis.VerifyCertificate(c)
 }
 
@@ -170,6 +177,8 @@ func (s *script) CheckCertifiable(context.Context, chain.Ref, chain.Ref) error {
 func (s *script) Settle(context.Context, chain.Ref) error                    { return s.take("settle") }
 func (s *script) ForceCertificate(context.Context, *chain.Certificate) error { return s.take("force") }
 
+func (s *script) Rules(context.Context) (*chain.Record, error) { return nil, nil }
+
 func (s *script) Sign(r io.Reader, digest []byte, o crypto.SignerOpts) ([]byte, error) {
 	if err := s.take("sign"); err != nil {
 		return nil, err
@@ -233,5 +242,29 @@ func TestAWatcherWithNothingToSettleWithSignsNothing(t *testing.T) {
 	w.Settler = nil
 	if err := w.Certify(t.Context(), s, settled); !errors.Is(err, seal.ErrNoSettler) || len(s.steps) > 0 {
 		t.Errorf("it took %v, and got %v", s.steps, err)
+	}
+}
+
+func TestAWatcherGoesOverToTheRecordsFinalityKeyAndForgetsTheOldKeysCertificate(t *testing.T) {
+	public, next, _ := ed25519.GenerateKey(nil)
+	record := &chain.Record{FinalityKey: chain.Bytes(public), Certificate: chain.SignCertificate(network.Genesis.Network(), chain.Ref{Height: 2}, next).Encode()}
+	for _, restarts := range []bool{false, true} {
+		disk, node := vfs.NewMem(), &watchedNode{record: record}
+		watcher := watcherIn(disk, "watcher")
+		if _, err := watcher.Finalize(chain.Ref{Height: 99}); err != nil {
+			t.Fatal(err)
+		} else if restarts {
+			watcher = watcherIn(disk, "watcher")
+		}
+		if err := watcher.Certify(t.Context(), node, settled); err == nil || !strings.Contains(err.Error(), "which the watcher lacks") {
+			t.Fatal("without the key it has answered", err)
+		}
+		watcher.Keys = func() []crypto.Signer { return []crypto.Signer{next} }
+		if err := watcher.Certify(t.Context(), node, settled); err != nil || len(node.submitted) != 1 || !node.submitted[0].SignedBy(public) {
+			t.Fatalf("it has submitted %v, and answered %v", node.submitted, err)
+		}
+		if _, err := watcher.Finalize(rival); err == nil {
+			t.Error("it has signed a rival with the new key")
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -33,7 +34,7 @@ func (w *Watcher) open(checkOnChain func(chain.Ref) error) (unlock func() error,
 		return nil, errors.Join(err, lock.Close())
 	}
 	if saved != nil && saved.Block.Height >= w.Last.Height {
-		w.Last = saved.Block
+		w.Last, w.ownLast = saved.Block, true
 	}
 	return lock.Close, nil
 }
@@ -70,7 +71,9 @@ func (w *Watcher) load(checkOnChain func(chain.Ref) error) (*chain.Certificate, 
 		return nil, err
 	}
 	saved, err := chain.DecodeCertificate(encoded)
-	if err == nil && (saved.Network != w.Network || !saved.SignedBy(w.Key.Public())) {
+	if err == nil && !saved.SignedBy(w.Key.Public()) && slices.ContainsFunc(w.retired, saved.SignedBy) {
+		return nil, nil
+	} else if err == nil && (saved.Network != w.Network || !saved.SignedBy(w.Key.Public())) {
 		err = checkOnChain(saved.Block)
 	}
 	if err != nil {

@@ -16,10 +16,11 @@ var errSignerClosed = errors.New("the sequencer is closed")
 //
 // Its lock is held until an entry that moves the tip has its outcome, and otherwise only while one is proposed.
 type appender struct {
-	held   chan struct{} // is the lock; unlike a mutex, a test's fake clock runs while it is awaited
-	end    journal.Position
-	tip    *chain.Header // the next block's parent, or nil if that is not known yet
-	closed bool          // the sequencer is closed
+	held    chan struct{} // is the lock; unlike a mutex, a test's fake clock runs while it is awaited
+	end     journal.Position
+	tip     *chain.Header  // the next block's parent, or nil if that is not known yet
+	genesis *chain.Genesis // under the rules record of Decisions; nil until restart
+	closed  bool           // the sequencer is closed
 	journal.Decisions
 	moves    uint64        // grows whenever the tip changes other than by a new block
 	deciding chan struct{} // is closed once the last Decisions have their outcome; it may be nil
@@ -35,6 +36,7 @@ func (a *appender) restart(j *journal.Journal) journal.State {
 	}
 	now := j.State()
 	a.end, a.tip, a.Decisions, a.moves = now.End, now.Tip, now.Decisions, a.moves+1
+	a.genesis = j.GenesisUnder(now.Rules)
 	return now
 }
 
@@ -83,7 +85,7 @@ func (m *member) proposeDecisions(decisions journal.Decisions) <-chan error {
 // and must call the result, which waits for the outcome.
 func (m *member) append(e journal.Entry) (outcome func() error) {
 	a := &m.next
-	err := e.Verify(m.cfg.Genesis)
+	err := e.Verify(cmp.Or(a.genesis, m.genesis()))
 	switch {
 	case err != nil:
 	case a.closed:
@@ -100,7 +102,9 @@ func (m *member) append(e journal.Entry) (outcome func() error) {
 	if err != nil {
 		return func() error { return fmt.Errorf("%w: %w", journal.ErrRejected, err) }
 	}
-	e.After = a.end
+	if e.After = a.end; e.Decisions != nil && e.Decisions.Rules != a.Rules {
+		a.genesis = m.journal.GenesisUnder(e.Decisions.Rules)
+	}
 	a.end, a.tip, a.Decisions = e.End(), cmp.Or(e.Tip(), a.tip), *cmp.Or(e.Decisions, &a.Decisions)
 	return m.replicate(e)
 }

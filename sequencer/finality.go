@@ -39,7 +39,7 @@ func (m *member) highestCertificate(highest *chain.Certificate) *chain.Certifica
 	others, _ := m.log.Others()
 	for _, s := range others {
 		c, err := chain.DecodeCertificate(s.Certificate)
-		if err == nil && (highest == nil || c.Block.Height > highest.Block.Height) && m.cfg.Genesis.VerifyCertificate(c) == nil {
+		if err == nil && (highest == nil || c.Block.Height > highest.Block.Height) && m.genesis().VerifyCertificate(c) == nil {
 			highest = c
 		}
 	}

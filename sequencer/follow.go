@@ -57,7 +57,7 @@ func (s *Sequencer) replayOrFetch(ctx context.Context, r *route, final uint64) e
 		return fmt.Errorf("%s holds part of a fetched state, and these settings fetch none; remove it", s.cfg.Dir)
 	}
 	s.cfg.Log.Info("fetching the state, since the node lacks the blocks that lead to it")
-	if _, err := fetchState(ctx, &holdingSource{Node: s.cfg.Node, at: api.Finalized}, s.cfg.Genesis, s.state); err != nil {
+	if _, err := fetchState(ctx, &holdingSource{Node: s.cfg.Node, at: api.Finalized}, s.genesis(), s.state); err != nil {
 		return err
 	}
 	if fetched := s.state.Head(); fetched.Height > r.end() || (!maySkip && fetched != first) {

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // The journal records the keys by which the signers go, so a block needs no word from the other members but that they have saved it.
-// The keys change when a majority runs with another genesis file. See journal/recorded-keys.md.
+// The keys change with a rules record (rules.go). Until there is one, they change when a majority runs with another genesis file. See journal/recorded-keys.md.
 
 // groupKeys are those of a majority of the members that answer, or else the last that the journal has recorded.
 func (m *member) groupKeys() []chain.Sequencer {
@@ -37,8 +38,9 @@ func (m *member) recordKeys() {
 	keys := m.groupKeys()
 	m.next.lock()
 	defer m.next.unlock()
-	if d := m.next.Decisions; !sameKeys(keys, m.recordedKeys(d)) && m.log.CheckFormat(journal.RulesFormat) == nil {
-		d.Rules = &journal.Rules{Sequencers: keys}
+	d := m.next.Decisions
+	if rules := *cmp.Or(d.Rules, new(journal.Rules)); rules.Record == nil && !sameKeys(keys, m.recordedKeys(d)) && m.log.CheckFormat(journal.RulesFormat) == nil {
+		rules.Sequencers, d.Rules = keys, &rules
 		m.proposeDecisions(d)
 	}
 }
@@ -46,6 +48,12 @@ func (m *member) recordKeys() {
 // checkAgreed fails unless this member's genesis file has the group's keys for the blocks up to a height that are not final.
 // It also fails while the members that it has heard leave open whether a majority has gone over to another file.
 func (m *member) checkAgreed(height uint64) error {
+	if rules := m.journal.State().Rules; rules != nil && rules.Record != nil {
+		if rules.RulesKeys != m.cfg.Genesis.Rules.ID() {
+			return errOtherRulesKeys
+		}
+		return nil
+	}
 	own, final := m.cfg.Genesis, m.checkedFinal.Height
 	lead, _ := m.log.Lead()
 	others, majority := m.log.Others()
@@ -77,7 +85,7 @@ func (m *member) checkAgreed(height uint64) error {
 // checkDisowned fails unless a committed block may be given up for its signature or its network.
 // Any member's genesis file may be the wrong one, so that takes a majority, and no objection from a member that the network may follow.
 func (m *member) checkDisowned(h *chain.Header, hearsPeers bool) error {
-	if err := m.checkSigned(h); err != nil {
+	if err := m.checkSigned(h); err != nil || (m.journal.Record() != nil && h.Network == m.cfg.Genesis.Network()) { // a record that voids it was forced
 		return err
 	}
 	others, majority := m.log.Others()
@@ -100,7 +108,7 @@ func takes(genesis *chain.Genesis, keys []chain.Sequencer, h *chain.Header) bool
 
 // checkSigned fails for a disowned header, which may be nil, that a later genesis file might make valid.
 func (m *member) checkSigned(h *chain.Header) error {
-	if h == nil || !journal.Unsigned(m.cfg.Genesis, h) || journal.TakenBack(m.cfg.Genesis, h.Height) {
+	if h == nil || !m.journal.Unsigned(h) || journal.TakenBack(m.genesis(), h.Height) {
 		return nil
 	}
 	return &Conflict{h.Ref(), fmt.Errorf("no key in the genesis has signed the group's block %s; after a rotation, restart with the new genesis file", h.Ref())}

@@ -224,6 +224,9 @@ func entryLength(blocks []*seal.Sealed) int {
 // checkFitness comes before each block.
 func (m *member) checkFitness(ctx context.Context, status api.Status) error {
 	defer m.beginStep()()
+	if err := m.followRules(ctx, status); err != nil {
+		return err
+	}
 	m.noteFinalized(status.Finalized)
 	if m.isObsolete(m.journal.State().Base, status) {
 		return fmt.Errorf("%w: block %s is final, and the signer's block %s does not follow it", ErrNodeBehind, status.Finalized, m.head.Ref())

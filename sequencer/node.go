@@ -21,6 +21,8 @@ type Node interface {
 	HeldStateChunk(context.Context, api.BlockID, proof.Prefix) (*chain.Header, *proof.Chunk, error)
 	Certificate(context.Context) (*chain.Certificate, error)
 	ForceCertificate(context.Context, *chain.Certificate) error
+	Rules(context.Context) (*chain.Record, error)
+	SubmitRules(ctx context.Context, r *chain.Record, force bool) error
 }
 
 // gaplessNode is a Node that calls a final block pruned if it lacks it. It may

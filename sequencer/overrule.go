@@ -15,6 +15,7 @@ import (
 const maxOverruledStep = 1 << 32
 
 // Conflict is the error of a signer that has stopped beside an invalid block of its own, or another signer's header.
+// For a rules record that would void its blocks, Block has the height of the first and the record's hash.
 // It cannot tell whether to go on would replace a confirmed block, so it waits for its node to catch up, or for Overrule.
 type Conflict struct {
 	Block  chain.Ref
@@ -30,7 +31,8 @@ func (c *Conflict) Unwrap() error { return c.Reason }
 
 // Overrule ends a Conflict, by one entry in the journal. It gives up an invalid block and its descendants, unless one
 // is settled; a lone signer must then call Lead, or be opened again. Or it has the next block outweigh another
-// signer's header, if that adds at most 2^32. It takes no other block, and does nothing for one that it has taken before.
+// signer's header, if that adds at most 2^32. Or, given the hash of a rules record that its node has, it forces that.
+// It takes nothing else, and does nothing for one that it has taken before.
 //
 // Who may call it, and its errors, are as for Settle. A group gives up a block even while
 // some members run release 28fb20fa, if its leader does not, but outweighs a header only once none does.
@@ -54,7 +56,7 @@ func refusal(doing string, block fmt.Stringer, reason error) error {
 // overrule needs the appender's lock. A leader that has stopped is not building, so only its entry's After shows that it is up to date.
 func (c commands) overrule(ctx context.Context, block chain.Hash) error {
 	now := c.journal.State()
-	if c.journal.GaveUp(block) || (now.Overruled.Hash == block && block != chain.Hash{}) {
+	if c.journal.GaveUp(block) || (slices.Contains([]chain.Hash{now.Overruled.Hash, c.journal.Record().ID().Hash}, block) && block != chain.Hash{}) {
 		return nil
 	}
 	for _, invalid := range []*chain.Header{now.Disowned, c.invalid.Load()} {
@@ -62,7 +64,13 @@ func (c commands) overrule(ctx context.Context, block chain.Hash) error {
 			return c.giveUp(ctx, now, invalid)
 		}
 	}
-	rival, err := c.findRival(ctx, block)
+	status, err := c.cfg.Node.Status(ctx)
+	if err != nil {
+		return refusal("overruling", block, err)
+	} else if r, _ := c.betterRecord(ctx, status); r != nil && r.ID().Hash == block {
+		return c.commitRules(ctx, r, true, true)
+	}
+	rival, err := c.findRival(ctx, status, block)
 	if err != nil {
 		return refusal("overruling", block, err)
 	}
@@ -93,11 +101,7 @@ func (c commands) giveUp(ctx context.Context, now journal.State, invalid *chain.
 }
 
 // findRival looks among the best headers of the signers' nodes for one that can be outweighed.
-func (c commands) findRival(ctx context.Context, block chain.Hash) (api.Tip, error) {
-	status, err := c.cfg.Node.Status(ctx)
-	if err != nil {
-		return api.Tip{}, err
-	}
+func (c commands) findRival(ctx context.Context, status api.Status, block chain.Hash) (_ api.Tip, err error) {
 	known := []api.Tip{status.Best}
 	others, _ := c.log.Others()
 	for _, s := range append(others, c.silentNodes.get()...) {

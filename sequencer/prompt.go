@@ -35,6 +35,16 @@ func (n promptNode) Block(ctx context.Context, at api.BlockID) (*chain.Block, er
 	return promptly(ctx, func(ctx context.Context) (*chain.Block, error) { return n.Node.Block(ctx, at) })
 }
 
+func (n promptNode) Rules(ctx context.Context) (*chain.Record, error) {
+	return promptly(ctx, n.Node.Rules)
+}
+
+func (n promptNode) SubmitRules(ctx context.Context, r *chain.Record, force bool) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return n.Node.SubmitRules(ctx, r, force)
+}
+
 // segmentTimeout is how long a key has to sign a segment that the block can do without. It leaves most of callTimeout for the whole block.
 const segmentTimeout = time.Second
 

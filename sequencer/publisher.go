@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer/journal"
@@ -98,6 +99,9 @@ func (p *publisher) publish(ctx context.Context, check bool, checked journal.Pos
 		return nil
 	}
 	d := p.deliver(ctx, now, current, false)
+	if errors.Is(d.err, api.ErrRejected) && p.s.journal.Record() != nil && p.s.shareRules(ctx) == nil { // the node may not have known the key
+		d = p.deliver(ctx, now, current, false)
+	}
 	if errors.Is(d.err, chain.ErrInvalid) || (d.err == nil && check) {
 		d = p.deliver(ctx, now, current, true)
 	}

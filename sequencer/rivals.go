@@ -73,7 +73,7 @@ func (s *Sequencer) nodeHeader(ctx context.Context, block chain.Ref) (*chain.Hea
 	if err != nil {
 		return nil, err
 	}
-	if err := journal.VerifyHeader(s.cfg.Genesis, h); err != nil {
+	if err := journal.VerifyHeader(s.genesis(), h); err != nil {
 		return nil, fmt.Errorf("the sequencer's node has another genesis file, or is of another chain: %v", err)
 	}
 	return h, nil

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -119,6 +120,7 @@ func TestASequencerOpensAfterItsJournalFailedBelowAHeightThatWasCalledFinal(t *t
 		}
 		if r.inGroup { // a majority had saved it before the journal failed
 			last = r.Head()
+			synctest.Wait() // for the node to have it, since this member has no log to get it from again
 		}
 		r.check(r.Close())
 		full = false

@@ -50,7 +50,7 @@ func (s *Sequencer) startStream(ctx context.Context, parent chain.Ref, attempt u
 		var refused error // after one gap the node could not use the others
 		for content := range out.contents {
 			fields.TimeMs = uint64(time.Now().UnixMilli())
-			signed, err := segment.Sign(s.cfg.Genesis.Network(), promptKey{s.cfg.keyAt(parent.Height + 1), ctx}, fields, content)
+			signed, err := segment.Sign(s.cfg.Genesis.Network(), promptKey{s.keyAt(parent.Height + 1), ctx}, fields, content)
 			if err != nil || ctx.Err() != nil {
 				return false
 			}
@@ -85,7 +85,7 @@ func (s *Sequencer) submitSegments(ctx context.Context, segments []*segment.Segm
 
 // segmentsOf signs a committed block's segments again. They are nil if the key fails.
 func (s *Sequencer) segmentsOf(ctx context.Context, b *chain.Block) []*segment.Segment {
-	segments, _ := seal.Sequencer{Key: promptKey{s.cfg.keyAt(b.Header.Height), ctx}}.Segments(b)
+	segments, _ := seal.Sequencer{Key: promptKey{s.keyAt(b.Header.Height), ctx}}.Segments(b)
 	return segments
 }
 

@@ -34,6 +34,7 @@ const (
 	opRemove   = "remove"
 	opSettle   = "settle"
 	opOverrule = "overrule"
+	opRules    = "rules"
 
 	unknownCommand = "this member does not know the command"
 
@@ -50,6 +51,8 @@ type request struct {
 	Forwarded bool              // to the leader, by another member
 	From      *Member           `json:",omitzero"` // the caller, by its own settings
 	Keys      []chain.Sequencer `json:",omitzero"` // the caller's
+	Record    *chain.Record     `json:",omitzero"`
+	Force     bool              `json:",omitzero"`
 	Decree    decree            `json:",omitzero"`
 	End       journal.Position  `json:",omitzero"`
 	Block     chain.Ref         `json:",omitzero"`
@@ -176,6 +179,10 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 		err = g.trust(ctx)
 	case opSettle:
 		if err = g.CheckFormat(journal.DecisionsFormat); err == nil { // since an older leader would not say why
+			err = g.atLeader(ctx, r)
+		}
+	case opRules:
+		if err = g.CheckFormat(journal.RulesFormat); err == nil {
 			err = g.atLeader(ctx, r)
 		}
 	case opOverrule:

@@ -46,7 +46,7 @@ func (g *Group) atLeader(ctx context.Context, r request) error {
 		r.Forwarded = true
 		_, err := g.call(ctx, leader, r)
 		return err
-	case r.Op == opSettle, r.Op == opOverrule:
+	case r.Op == opSettle, r.Op == opOverrule, r.Op == opRules:
 		return obey(ctx, *g.commands.Load(), r)
 	case r.Op == opAdd:
 		return g.add(ctx, r.Member)

@@ -70,6 +70,11 @@ func (c Control) Overrule(ctx context.Context, block chain.Hash) error {
 	return c.decide(ctx, request{Op: opOverrule, Block: chain.Ref{Hash: block}})
 }
 
+// SubmitRules implements journal.Commands.
+func (c Control) SubmitRules(ctx context.Context, r *chain.Record, force bool) error {
+	return c.decide(ctx, request{Op: opRules, Record: r, Force: force})
+}
+
 func (c Control) decide(ctx context.Context, r request) error {
 	_, err := c.send(ctx, r)
 	if err != nil && !errors.Is(err, journal.ErrRejected) && !errors.Is(err, journal.ErrUnknown) {

@@ -120,7 +120,7 @@ func (g *Group) standing() (own journal.Standing, unfit string) {
 	bound, known := g.recovery.bound()
 	own.Current = known && g.replica.moved.Load() > bound.Index
 	own.Released = !own.Current && g.recovery.released.Load()
-	own.Sequencers = lastKeys(g.cfg.Genesis.Sequencers)
+	own.Sequencers, own.RulesKeys = lastKeys(g.cfg.Genesis.Sequencers), g.cfg.Genesis.Rules.ID()
 	err := errNoSequencer
 	if own.Open = obstacle != nil; own.Open {
 		err = obstacle()

@@ -26,6 +26,8 @@ func obey(ctx context.Context, sequencer journal.Commands, r request) error {
 		return sequencer.Settle(ctx, r.Block)
 	case r.Op == opOverrule:
 		return sequencer.Overrule(ctx, r.Block.Hash)
+	case r.Op == opRules:
+		return sequencer.SubmitRules(ctx, r.Record, r.Force)
 	}
 	return rejection{fmt.Errorf("this is a lone signer's journal, and the command %q is for a group", r.Op)}
 }

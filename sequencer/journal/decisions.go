@@ -29,11 +29,6 @@ type Decisions struct {
 	Rules *Rules
 }
 
-// Rules are the keys by which the signers go. They never change once they are in an entry.
-type Rules struct {
-	Sequencers []chain.Sequencer `json:"sequencers"` // may lack the earliest
-}
-
 // Format is the first in which an entry can have these decisions.
 func (d *Decisions) Format() int {
 	if d.Rules != nil {
@@ -80,7 +75,7 @@ var decisionsNames = []string{"18446744073709551615-0.moved", "18446744073709551
 
 // withChecksum is the contents of each. They are bound to the chain.
 func (j *Journal) withChecksum(entry []byte) []byte {
-	genesis := j.genesis.Network().GenesisHash
+	genesis := j.file.Network().GenesisHash
 	sum := sha256.Sum256(slices.Concat(genesis[:], entry))
 	return slices.Concat(entry, sum[:])
 }
@@ -91,10 +86,12 @@ func (j *Journal) decide(e Entry) error {
 		j.failed = durable.SyncDir(j.fs, j.dir)
 	}
 	if j.failed == nil {
+		genesis := j.GenesisUnder(e.Decisions.Rules)
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		j.decided = &e
 		j.noteOverruled()
+		j.takeRules(genesis, e.Decisions.Rules)
 		j.announce()
 	}
 	return j.failed
@@ -125,8 +122,8 @@ func (j *Journal) writeDecisions(e Entry, names []string) error {
 	return nil
 }
 
-// recoverDecisions takes the later of the sound copies, and writes the other again if that differs. The caller syncs the directory.
-func (j *Journal) recoverDecisions() (damage error) {
+// loadDecisions takes the later of the sound copies, and names the others.
+func (j *Journal) loadDecisions() (stale []string, damage error) {
 	copies := map[string]*Entry{}
 	for _, name := range decisionsNames {
 		e, err := j.readDecisions(name)
@@ -135,12 +132,13 @@ func (j *Journal) recoverDecisions() (damage error) {
 		}
 	}
 	if j.decided == nil {
-		return damage
+		return nil, damage
 	}
 	j.noteOverruled()
-	return j.writeDecisions(*j.decided, slices.DeleteFunc(slices.Clone(decisionsNames), func(name string) bool {
+	j.takeRules(j.GenesisUnder(j.decided.Decisions.Rules), j.decided.Decisions.Rules)
+	return slices.DeleteFunc(slices.Clone(decisionsNames), func(name string) bool {
 		return copies[name] != nil && copies[name].End() == j.decided.End()
-	}))
+	}), nil
 }
 
 // readDecisions returns nil if there is no such file.

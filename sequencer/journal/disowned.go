@@ -41,15 +41,8 @@ func VerifyHeader(genesis *chain.Genesis, h *chain.Header) error {
 	return genesis.VerifyHeader(h)
 }
 
-// Unsigned reports whether no key in the genesis has signed a header of its chain. That key may be in a later genesis file.
-func Unsigned(genesis *chain.Genesis, h *chain.Header) bool {
-	return h.Network == genesis.Network() && genesis.VerifyHeader(h) != nil && !slices.ContainsFunc(genesis.Sequencers, func(s chain.Sequencer) bool {
-		return SignedBy(ed25519.PublicKey(s.PublicKey), h)
-	})
-}
-
 // SignedBy reports whether a header has a key's signature.
-func SignedBy(key ed25519.PublicKey, h *chain.Header) bool {
+func SignedBy(key []byte, h *chain.Header) bool {
 	hash := h.Hash()
 	return ed25519.Verify(key, hash[:], h.Signature())
 }
@@ -116,13 +109,13 @@ func (j *Journal) findSuspects() error {
 			follows := previous != nil && h.Parent == previous.header().Hash()
 			switch {
 			case !f.hasBlocks():
-			case h.Network != j.genesis.Network():
+			case h.Network != j.index.genesis.Network():
 				return j.damaged(f)
 			case previous != nil && h.Height == previous.header().Height+1 && !follows:
 				return j.damaged(previous.file)
 			}
 			previous = nil
-			if (f.hasBlocks() || h == f.tip()) && Unsigned(j.genesis, h) {
+			if (f.hasBlocks() || h == f.tip()) && j.unsigned(h) {
 				if previous = (&place{f, i}); !follows {
 					j.suspects = append(j.suspects, *previous)
 				}
@@ -138,7 +131,7 @@ func (j *Journal) findSuspects() error {
 // isExplained reports whether the branch that begins with an unsigned header, which may be nil, is of a key that was taken back.
 // The oldest may also be what Forget has left of such a branch, or of one that was given up.
 func (j *Journal) isExplained(first *chain.Header) bool {
-	if first == nil || TakenBack(j.genesis, first.Height) {
+	if first == nil || TakenBack(j.index.genesis, first.Height) {
 		return true
 	}
 	if first != j.files[0].headers[0] || first == j.State().Disowned {
@@ -149,7 +142,9 @@ func (j *Journal) isExplained(first *chain.Header) bool {
 			return true
 		}
 	}
-	return slices.ContainsFunc(j.genesis.Sequencers, func(s chain.Sequencer) bool { return s.FromHeight < first.Height && TakenBack(j.genesis, s.FromHeight) })
+	return slices.ContainsFunc(j.index.genesis.Sequencers, func(s chain.Sequencer) bool {
+		return s.FromHeight < first.Height && TakenBack(j.index.genesis, s.FromHeight)
+	})
 }
 
 // checkSuspects drops the suspects that have been given up, and fails if a listed key has gone on from another.
@@ -161,7 +156,7 @@ func (j *Journal) checkSuspects() error {
 	if len(j.suspects) == 0 {
 		return nil
 	}
-	if last := j.files[len(j.files)-1]; last.number-j.suspects[0].file.number >= unsignedEntries && !Unsigned(j.genesis, last.tip()) {
+	if last := j.files[len(j.files)-1]; last.number-j.suspects[0].file.number >= unsignedEntries && !j.unsigned(last.tip()) {
 		return j.damaged(j.suspects[0].file)
 	}
 	return nil
@@ -188,5 +183,5 @@ func (j *Journal) checkNetwork() error {
 
 // isForeign reports whether an entry ends on another chain.
 func (j *Journal) isForeign(f *file) bool {
-	return f.tip().Network != j.genesis.Network() && f.tip().Ref() != j.genesis.First()
+	return f.tip().Network != j.index.genesis.Network() && f.tip().Ref() != j.index.genesis.First()
 }

@@ -21,16 +21,18 @@ import (
 
 // Journal may be used by several goroutines at once. Readers never wait for a write.
 type Journal struct {
-	fs      vfs.FS
-	dir     string
-	genesis *chain.Genesis
+	fs   vfs.FS
+	dir  string
+	file *chain.Genesis // see Genesis
 
 	writing sync.Mutex // is held while an entry is added, and guards failed
 	failed  error      // of a write, after which nothing is known about what is on disk
 
-	mu      sync.Mutex // for what follows
-	files   []*file    // in order; Import may have left gaps
-	decided *Entry     // the last with Decisions, which is not among files
+	mu      sync.Mutex    // for what follows
+	files   []*file       // in order; Import may have left gaps
+	decided *Entry        // the last with Decisions, which is not among files
+	record  *chain.Record // see Record
+	retired []chain.Bytes // as in Rules
 	index   index
 	newest  []*chain.Block // of the last entry, which Commit may still be writing
 	unsaved bool           // says that it is
@@ -62,7 +64,11 @@ func OpenSpoiled(fs vfs.FS, dir string, genesis *chain.Genesis) (*Journal, error
 	if err != nil {
 		return nil, err
 	}
-	j, err := load(fs, dir, genesis, files)
+	j := newJournal(fs, dir, genesis)
+	stale, err := j.loadDecisions()
+	if err == nil {
+		err = j.load(files)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -73,23 +79,29 @@ func OpenSpoiled(fs vfs.FS, dir string, genesis *chain.Genesis) (*Journal, error
 		}
 		j.newest = last.Blocks
 	}
-	if err := j.recoverDecisions(); err != nil {
-		return nil, err
+	if len(stale) > 0 {
+		if err := j.writeDecisions(*j.decided, stale); err != nil {
+			return nil, err
+		}
 	}
 	// A crash may have left a name unsaved, and its blocks are about to be handed over.
 	return j, errors.Join(durable.SyncDir(fs, dir), durable.SyncDir(fs, fs.PathDir(dir)))
 }
 
+func newJournal(fs vfs.FS, dir string, genesis *chain.Genesis) *Journal {
+	return &Journal{fs: fs, dir: dir, file: genesis, index: newIndex(genesis), changed: make(chan struct{})}
+}
+
 // load reads the headers of some files, and writes nothing.
-func load(fs vfs.FS, dir string, genesis *chain.Genesis, files []*file) (*Journal, error) {
-	j := &Journal{fs: fs, dir: dir, genesis: genesis, files: files, index: newIndex(genesis), changed: make(chan struct{})}
+func (j *Journal) load(files []*file) error {
+	j.files = files
 	for _, f := range files {
 		if err := j.readHeaders(f); err != nil {
-			return nil, err
+			return err
 		}
 		j.index.add(f)
 	}
-	return j, j.findSuspects()
+	return j.findSuspects()
 }
 
 // CheckChain fails as Open would on another chain's journal. It only reads, and needs no lock, nor any directory.
@@ -100,7 +112,8 @@ func CheckChain(fs vfs.FS, dir string, genesis *chain.Genesis) error {
 	if i < 0 {
 		return nil
 	}
-	j, err := load(fs, dir, genesis, files[i:i+1])
+	j := newJournal(fs, dir, genesis)
+	err := j.load(files[i : i+1])
 	if err == nil {
 		err = j.checkNetwork()
 	}
@@ -160,6 +173,13 @@ func (j *Journal) State() State {
 		}
 	}
 	return now
+}
+
+// IsNew reports whether the journal has had nothing but decisions and one entry with a tip.
+func (j *Journal) IsNew() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return len(j.files) == 0 || (len(j.files) == 1 && (j.files[0].number == 0 || !j.files[0].hasBlocks()))
 }
 
 // Append adds a lone signer's entry, which readers see only once it is durable. With ErrRejected

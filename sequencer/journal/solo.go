@@ -65,6 +65,11 @@ func (s *Solo) Overrule(ctx context.Context, block chain.Hash) error {
 	return s.command(func(c Commands) error { return c.Overrule(ctx, block) })
 }
 
+// SubmitRules implements Commands.
+func (s *Solo) SubmitRules(ctx context.Context, r *chain.Record, force bool) error {
+	return s.command(func(c Commands) error { return c.SubmitRules(ctx, r, force) })
+}
+
 // The rest of Log is about other members.
 
 func (*Solo) Lead() (Lead, <-chan struct{}) { return Lead{Mine: true, Elected: true}, nil }

@@ -1,0 +1,293 @@
+package sequencer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// maxNumberStep keeps a slip of the hand from using up the numbers of rules records.
+const maxNumberStep = 1000
+
+// SubmitRules commits a rules record to the journal, and then publishes it through the node. The signers go by it at once.
+//
+// It refuses a record that lists a key for a later block which the leader lacks, that changes the key of a settled or final
+// block, or that has a finality key which was used before. Without force it also refuses one that voids a confirmed block, and
+// a certificate that the record carries must be for a block of the signer's chain. With force the void blocks
+// are given up as by an Unwind, and a lone signer must then call Lead, or be opened again.
+//
+// Anybody can publish a signed record, also one that was refused. So the next must have a higher number, which the refusal names.
+// Who may call it, and its errors, are as for Settle. A record that is in force already succeeds.
+func (s *Sequencer) SubmitRules(ctx context.Context, r *chain.Record, force bool) error {
+	return s.log.SubmitRules(ctx, r, force)
+}
+
+// genesis is the chain's, under the journal's rules record.
+func (s *Sequencer) genesis() *chain.Genesis { return s.journal.Genesis() }
+
+// keyAt is the key with which to sign at a height. If the signer lacks that, it is Config.Key.
+func (s *Sequencer) keyAt(height uint64) crypto.Signer {
+	if key := s.cfg.find(s.genesis().SequencerKey(height)); key != nil {
+		return key
+	}
+	return s.cfg.Key
+}
+
+// find returns the signer's key that has a public half, or nil.
+func (c *Config) find(public []byte) crypto.Signer {
+	keys := []crypto.Signer{c.Key, c.NextKey}
+	is := func(key crypto.Signer) bool { return key != nil && ed25519.PublicKey(public).Equal(key.Public()) }
+	if !slices.ContainsFunc(keys, is) && c.Keys != nil {
+		keys = c.Keys()
+	}
+	if i := slices.IndexFunc(keys, is); i >= 0 {
+		return keys[i]
+	}
+	return nil
+}
+
+// checkKeysFrom fails unless the signer has every key that a genesis lists from a height on.
+func (c *Config) checkKeysFrom(genesis *chain.Genesis, height uint64) error {
+	for _, s := range genesis.Sequencers {
+		if at := max(s.FromHeight, height); c.find(genesis.SequencerKey(at)) == nil {
+			return fmt.Errorf("the signer lacks the key %s, which the rules record lists for block %d; give that to every signer, by Config.Keys", chain.Bytes(genesis.SequencerKey(at)), at)
+		}
+	}
+	return nil
+}
+
+func (c commands) SubmitRules(ctx context.Context, r *chain.Record, force bool) error {
+	if err := c.next.locked(func() error { return c.commitRules(ctx, r, force, false) }); err != nil {
+		return err
+	} else if err := c.shareRules(ctx); err != nil {
+		return fmt.Errorf("%w: rules record %s is committed, and the signers will publish it, but the node has not taken it yet: %v", ErrUndecided, r.ID(), err)
+	}
+	return nil
+}
+
+// commitRules needs the appender's lock. A record that is public already is refused only if the signers cannot go by it.
+func (m *member) commitRules(ctx context.Context, r *chain.Record, force, public bool) error {
+	refused := func(reason error) error {
+		return fmt.Errorf("%w: not taking the rules record: %w", journal.ErrRejected, reason)
+	}
+	a := &m.next
+	if a.closed || a.genesis == nil {
+		return refused(errNotBuilding)
+	}
+	rules := m.ownRules(a.Decisions)
+	if r != nil && r.Validate() == nil && r.ID() == rules.Record.ID() {
+		return commands{m}.decide(ctx, a.Decisions) // which shows that this member still leads
+	}
+	next, err := a.genesis, error(nil)
+	if r == nil || r.Validate() != nil || r.ID() != next.Record().ID() { // or else the genesis file has it
+		next, err = a.genesis.With(r)
+	}
+	if err != nil {
+		return refused(err)
+	} else if !m.majorityHasRulesKeys() {
+		return refused(errors.New("no majority of the members is known to have this member's rules keys; give them all the same genesis file"))
+	} else if last := max(rules.Record.ID().Number, rules.Offered.Number, a.genesis.Record().ID().Number); !public && r.Number > last+maxNumberStep {
+		return refused(fmt.Errorf("its number is far above the last, which is %d; destroy every copy of it, or else submit it to a node", last))
+	}
+	status, err := m.cfg.Node.Status(ctx)
+	if err != nil {
+		return refused(err)
+	}
+
+	decisions := a.Decisions
+	decisions.Rules = &rules
+	voids, reason := m.checkVoids(status, next, force)
+	if reason == nil && !public && r.ID() != recordOf(status) {
+		reason = m.checkMistakes(ctx, status, &decisions, r, force)
+	}
+	if reason != nil {
+		if r.ID().Beats(rules.Offered) && m.log.CheckFormat(journal.RulesFormat) == nil {
+			decisions = a.Decisions
+			rules.Offered, decisions.Rules = r.ID(), &rules
+			m.proposeDecisions(decisions)
+		}
+		return refused(fmt.Errorf("%w; any other record must have number %d or higher", reason, max(rules.Offered.Number, r.Number)+1))
+	}
+
+	m.cfg.Log.Info("committing a rules record", "record", r.ID(), "voids", voids)
+	rules.Retired = retiredBy(next, a.genesis, rules.Retired)
+	rules.Sequencers, rules.Record = r.Sequencers, r
+	if !voids {
+		return commands{m}.decide(ctx, decisions)
+	}
+	outcome := m.append(journal.Entry{Decisions: &decisions})
+	a.tip, a.moves = nil, a.moves+1 // takeOver gives up the void blocks
+	defer m.reign.Store(nil)
+	return outcome()
+}
+
+// ownRules is a copy of the journal's rules, without a record of other rules keys than those of this member's genesis file.
+func (m *member) ownRules(d journal.Decisions) journal.Rules {
+	own := m.cfg.Genesis.Rules.ID()
+	rules := *cmp.Or(d.Rules, &journal.Rules{Sequencers: m.recordedKeys(d)})
+	if rules.RulesKeys != own {
+		rules.RulesKeys, rules.Record, rules.Offered = own, nil, chain.RecordID{}
+	}
+	return rules
+}
+
+func (m *member) majorityHasRulesKeys() bool {
+	others, majority := m.log.Others()
+	return 1+countOf(others, func(s journal.Standing) bool { return s.RulesKeys == m.cfg.Genesis.Rules.ID() }) >= majority
+}
+
+// checkVoids reports whether a genesis under a new record voids the signer's blocks, and fails if the signer may not or cannot go by it.
+func (m *member) checkVoids(status api.Status, next *chain.Genesis, force bool) (voids bool, _ error) {
+	a, now := &m.next, m.journal.State()
+	var top uint64 // the highest block that may be confirmed
+	if tip := cmp.Or(a.tip, now.Base); tip != nil {
+		top = tip.Height
+	}
+	from, changes := a.genesis.FirstChange(next)
+	if now.Disowned != nil {
+		if top = now.Disowned.Height - 1; next.VerifyHeader(now.Disowned) != nil && (!changes || from > top) {
+			from, changes, top = top+1, true, top+1
+		}
+	}
+	hasIt := !next.Record().ID().Beats(recordOf(status)) // so all that the node has is valid by it
+	bound := a.Settled.Height
+	if !hasIt && !m.reigning() && !m.log.Current() {
+		top = max(top, status.Head.Height)
+	}
+	if !hasIt {
+		bound = max(bound, status.Finalized.Height)
+	}
+	switch voids = changes && from <= top; {
+	case voids && from <= bound:
+		return voids, fmt.Errorf("it changes the key of block %d, and block %d is settled or final", from, bound)
+	case voids && !force:
+		return voids, voidsConfirmed{from, top}
+	case voids:
+		top = from - 1
+	}
+	if hasIt && !voids {
+		top = max(top, status.Head.Height)
+	}
+	return voids, m.cfg.checkKeysFrom(next, max(top, m.cfg.Genesis.Block0.Height)+1)
+}
+
+// checkMistakes refuses what no node can see to be wrong, and what a node would refuse without force. It settles the block of a new certificate.
+func (m *member) checkMistakes(ctx context.Context, status api.Status, d *journal.Decisions, r *chain.Record, force bool) error {
+	current, certified := m.next.genesis, r.FinalityCertificate()
+	rekeys := !bytes.Equal(r.FinalityKey, current.CurrentFinalityKey())
+	if certified != nil && (rekeys || certified.Block.Height > highestFinal(status).Height) {
+		err := errNotBuilding
+		if tip := m.journal.State().Base; tip != nil {
+			err = commands{m}.checkSettleable(ctx, tip.Ref(), certified.Block)
+		}
+		switch {
+		case err == nil && certified.Block.Height > d.Settled.Height:
+			d.Settled = certified.Block
+		case force:
+		case err != nil:
+			return fmt.Errorf("its certificate is for block %s: %w; use force only to leave a wrong certificate", certified.Block, err)
+		case certified.Block.Height < status.Certified.Height:
+			return fmt.Errorf("its certificate is for block %s, and block %s is certified already; stop the watcher, and attach a later one", certified.Block, status.Certified)
+		}
+	}
+	switch reached := max(d.Settled.Height, status.Finalized.Height, current.FinalHeight); {
+	case r.Number <= d.Rules.Offered.Number && r.ID() != d.Rules.Offered:
+		return fmt.Errorf("the signers have refused record %s, which anybody may still publish", d.Rules.Offered)
+	case rekeys && slices.ContainsFunc(d.Rules.Retired, func(key chain.Bytes) bool { return bytes.Equal(key, r.FinalityKey) }):
+		return errors.New("its finality key has been used before, so that key's old certificates would count again")
+	case r.FinalHeight > reached:
+		return fmt.Errorf("its finalHeight is above %d, the highest that is settled or final", reached)
+	case r.FinalHeight < current.FinalHeight && !force:
+		return fmt.Errorf("its finalHeight is below the last, which is %d, so a retired key would count again", current.FinalHeight)
+	}
+	return nil
+}
+
+// retiredBy adds the keys that one genesis has and the next lacks.
+func retiredBy(next, last *chain.Genesis, retired []chain.Bytes) []chain.Bytes {
+	keysOf := func(g *chain.Genesis) []chain.Bytes {
+		keys := []chain.Bytes{chain.Bytes(g.CurrentFinalityKey())}
+		for _, s := range g.Sequencers {
+			keys = append(keys, s.PublicKey)
+		}
+		return keys
+	}
+	retired = slices.Clone(retired)
+	for _, key := range append(keysOf(last), last.FinalityKey) {
+		if !slices.ContainsFunc(slices.Concat(retired, keysOf(next)), func(known chain.Bytes) bool { return bytes.Equal(known, key) }) {
+			retired = append(retired, key)
+		}
+	}
+	return retired
+}
+
+func recordOf(status api.Status) chain.RecordID {
+	return chain.RecordID{Number: status.Rules, Hash: status.RulesHash}
+}
+
+// followRules comes before each block. It commits the node's rules record, or the genesis file's, if that
+// beats the journal's, and fails if that cannot be done.
+func (m *member) followRules(ctx context.Context, status api.Status) error {
+	m.next.lock()
+	defer m.next.unlock()
+	r, err := m.betterRecord(ctx, status)
+	if r == nil {
+		return err
+	}
+	if err = m.commitRules(ctx, r, false, true); err == nil {
+		return nil
+	}
+	stop := fmt.Errorf("its node or its genesis file has rules record %s, so nothing is signed until the journal has that or a better one: %v", r.ID(), err)
+	if void, ok := errors.AsType[voidsConfirmed](err); ok {
+		return &Conflict{chain.Ref{Height: void.from, Hash: r.ID().Hash}, stop}
+	}
+	return stop
+}
+
+// betterRecord is the node's or the genesis file's, or nil if neither beats the journal's. The caller holds the appender's lock.
+func (m *member) betterRecord(ctx context.Context, status api.Status) (*chain.Record, error) {
+	logged, own := m.ownRules(m.next.Decisions).Record.ID(), m.cfg.Genesis.Record()
+	switch atNode := recordOf(status); {
+	case atNode.Beats(logged) && atNode.Beats(own.ID()):
+		return m.cfg.Node.Rules(ctx)
+	case own.ID().Beats(logged):
+		return own, nil
+	}
+	return nil, nil
+}
+
+// voidsConfirmed is the refusal that force lifts.
+type voidsConfirmed struct{ from, top uint64 }
+
+func (v voidsConfirmed) Error() string {
+	return fmt.Sprintf("it changes the key of block %d, and block %d may be confirmed; name a later height, or submit it with force to give those blocks up", v.from, v.top)
+}
+
+var errOtherRulesKeys = errors.New("the journal has a rules record of other rules keys than its genesis file lists; restart it and its node with the chain's current file, which must hold a record")
+
+// shareRules hands the node the journal's rules record, if it has one that this member can check.
+func (s *Sequencer) shareRules(ctx context.Context) error {
+	if r := s.journal.Record(); r != nil {
+		return s.cfg.Node.SubmitRules(ctx, r, true)
+	}
+	return nil
+}
+
+// shareRulesSoon does that for a node that lacks the record, while blocks go on. A node may take seconds to agree on it with its peers.
+func (m *member) shareRulesSoon(status api.Status) {
+	if m.journal.Record().ID().Beats(recordOf(status)) && !m.sharing.Swap(true) {
+		m.running.Go(func() {
+			defer m.sharing.Store(false)
+			_ = m.shareRules(m.ctx) // it is tried again
+		})
+	}
+}
