@@ -1,12 +1,16 @@
 package node
 
 import (
+	"bytes"
+	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -258,4 +262,70 @@ func TestAPowerCutAtAnyStepOfTakingARecordLeavesTheOldRulesOrTheNew(t *testing.T
 	if taken < 5 || taken == len(cuts) {
 		t.Errorf("%d of %d cuts came after the record was saved", taken, len(cuts))
 	}
+}
+
+// Each new finality key has the joining nodes forget their final headers, and start their stages again.
+func TestNodesThatAreCatchingUpOutlastManyChangesOfTheFinalityKey(t *testing.T) {
+	testmark.Long(t)
+	cfg := ruledConfig(vfs.NewMem())
+	cfg.History, cfg.UploadBytesPerSecond = AllHistory, 3<<20
+	source := run(t, cfg)
+	state, tip := map[string][]byte{}, source.head()
+	blocks := []chain.Ref{tip.Ref()}
+	for root := tip.StateRoot; tip.Height < 6000; {
+		var writes []chain.Write
+		for i := 0; tip.Height < 8 && i < 800; i++ {
+			key, value := fmt.Append(nil, tip.Height, "/", i), make([]byte, 1000)
+			_, _ = rand.NewChaCha8(proof.PathOf(key)).Read(value)
+			state[string(key)], writes = value, append(writes, chain.Write{Key: key, Value: value})
+		}
+		if len(writes) > 0 {
+			root = proof.Root(state)
+		}
+		diff := chain.NewDiff(writes)
+		b, err := seal.Sequencer{Key: keys.SequencerKey}.Seal(seal.Draft{Parent: tip, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: root, Uncoded: true})
+		must(t, err)
+		must(t, source.SubmitBlock(t.Context(), b.Block))
+		tip, blocks = b.Header, append(blocks, b.Header.Ref())
+	}
+	must(t, source.ForceCertificate(t.Context(), chain.SignCertificate(tip.Network, blocks[5400], keys.FinalityKey)))
+
+	configs := []Config{ruledConfig(vfs.NewMem(), source), ruledConfig(vfs.NewMem(), source)}
+	configs[1].Checkpoint = &blocks[100]
+	joiners := []*Node{run(t, configs[0]), run(t, configs[1])}
+	var readers sync.WaitGroup
+	for _, n := range joiners {
+		readers.Go(func() {
+			for finalized := uint64(0); n.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				s := n.Status()
+				if s.State == api.Halted || s.Finalized.Height < finalized {
+					t.Errorf("it had finalized block %d, and has come to %+v", finalized, s)
+					return
+				}
+				finalized = s.Finalized.Height
+				_, _ = n.Block(api.AtHeight(finalized / 2))
+			}
+		})
+	}
+	for i := range uint64(12) {
+		time.Sleep(rand.N(700 * time.Millisecond))
+		key, r := refchain.NewNetwork(10+i).FinalityKey, source.genesis().NextRecord()
+		r.FinalityKey = refchain.Public(key)
+		must(t, source.SubmitRules(t.Context(), refchain.SignRecord(r, 1).Certified(chain.SignCertificate(r.Network(), blocks[5450+50*i], key)), true))
+	}
+	for i, n := range joiners {
+		for range 2 {
+			await(t, "the state", func() bool {
+				must(t, context.Cause(n.ctx))
+				_, values, err := n.Get(api.Finalized, []byte("7/799"))
+				return err == nil && bytes.Equal(values[0], state["7/799"]) && n.Status().Finalized == tip.Ref() && n.Status().Rules == 12
+			})
+			if r := n.Report(); len(r.Bans) > 0 || n.core.Stages.View().Status().Counters.Damaged > 0 {
+				t.Errorf("node %d has banned a peer, or sees damage: %+v", i, r.Findings)
+			}
+			must(t, n.Close())
+			n = run(t, configs[i])
+		}
+	}
+	readers.Wait()
 }

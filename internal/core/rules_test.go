@@ -111,6 +111,29 @@ func TestNodesLeaveAThiefsHeavierBranchWithinSecondsOfTheRevocation(t *testing.T
 	}
 }
 
+// The source goes on showing the thief's branch for a moment after its only peer has the record.
+func TestAnExcusedPeerIsStillAskedForBlocks(t *testing.T) {
+	testmark.Slow(t)
+	a, source := ruledArena(t, 1, 1, nil)
+	other, stolen := a.nodes[1], a.blocks[len(a.blocks)-1].Header.Child()
+	stolen.Weight = 1 << 30
+	void := stolen.Sign(a.keys.SequencerKey)
+	source.submitRules(source.rotation(void.Height, heirKeys.SequencerKey))
+	a.keys.SequencerKey = heirKeys.SequencerKey
+	a.run(2 * time.Second)
+	source.lie = func(_ *machine.Peer, m wire.Message, send func(wire.Message)) {
+		if m.Kind() == wire.KindAnnounce {
+			send(&wire.Status{Best: void, Following: true})
+		}
+		if m.Kind() != wire.KindChunk && m.Kind() != wire.KindStatus {
+			send(m)
+		}
+	}
+	if a.produce(6*time.Second, source); other.behind() > 20 {
+		t.Errorf("it is %d blocks behind", other.behind())
+	}
+}
+
 func TestOneRecordLeavesACertificateForNoBlock(t *testing.T) {
 	testmark.Slow(t)
 	for _, above := range []int64{-20, 5, 1 << 40} {

@@ -88,8 +88,9 @@ func (s *Stages) TakeRules(next *chain.Genesis, inForce, done func()) {
 		voids := changes && (holds || s.keys.highest >= from || named(mark.Head) || slices.ContainsFunc(mark.Pending, named))
 		retires := next.KeyRetired(head, 0) && !s.Genesis().KeyRetired(head, 0) // so its proof of freshness shows nothing
 		s.config.Genesis, s.keys.changed = next, true
-		s.log.Info("took a rules record", "record", next.Record().ID())
-		if voids || retires || s.keys.lacking || !s.finality.CanRekey(next) {
+		restarts := voids || retires || s.keys.lacking || !s.finality.CanRekey(next)
+		s.log.Info("took a rules record", "record", next.Record().ID(), "judges_blocks_again", restarts)
+		if restarts {
 			s.restart(done)
 			inForce()
 			return

@@ -88,7 +88,9 @@ func (x *rulesExchange) onRules(now time.Time, c *conn, m *wire.Rules) {
 		return
 	}
 	x.env.Send(c.Peer, &wire.RulesSeen{Keys: m.Keys})
-	c.rules.keys, c.OtherKeys = m.Keys, c.OtherKeys || m.Keys != x.cfg.Keys
+	if m.Keys != (chain.Hash{}) { // it may be left out, as in a hello
+		c.rules.keys, c.OtherKeys = m.Keys, c.OtherKeys || m.Keys != x.cfg.Keys
+	}
 	if c.Muted && m.Keys == x.cfg.Keys { // it has caught up, and is heard again on a new connection
 		x.judge.suspects.Clear(c.ID)
 		x.table.drop(c, wire.ByeReplaced)

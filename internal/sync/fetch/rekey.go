@@ -44,7 +44,7 @@ func (f *Fetcher) Reconsider() {
 		if s.peer.OtherKeys { // or else the keys are as they were
 			s.unverifiedBest = cmp.Or(s.unverifiedBest, s.lastBest)
 			s.unverifiedCertificate = cmp.Or(s.unverifiedCertificate, s.lastCertificate)
-			s.restUntil = time.Time{}
+			s.restUntil, s.misses = time.Time{}, nil // what it sent meanwhile was dropped
 		}
 		f.gossip.verifyClaims(s)
 	}
