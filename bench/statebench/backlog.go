@@ -2,47 +2,49 @@ package main
 
 import (
 	"context"
-	"errors"
+	"os"
 	"slices"
+	"time"
 
+	"github.com/tessel-network/tessel/bench/diskuse"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 )
 
-type backlogCommand struct {
-	storeFlags
-	Seed   uint64 `default:"1" help:"The seed of the history that the state holds."`
-	Blocks int    `default:"900"`
-	// Full is another workload and no gain. It is off because history's blocks are the usual case.
-	// Turn it on for the worst. See journal/backlog.md.
-	Full bool `help:"Full blocks, in place of the history's."`
+// backlogFlags describe the blocks that a node finds waiting after an absence.
+type backlogFlags struct {
+	Blocks  int  `help:"Blocks to apply in batches between the warm-up and the timed ones, as after an absence."`
+	Bytes   int  `default:"1048576" help:"The size of each."`
+	BatchMB int  `default:"16" help:"Diffs to give the state at a time. A node gives 16 MiB above finality."`
+	Final   bool `help:"They are final."`
 }
 
-// Run also times undoing the last block, which must not cost the whole backlog.
-func (c *backlogCommand) Run() error {
-	s, closeStore, err := c.open()
-	if err != nil {
-		return err
+// backlog leaves out the time that making the diffs takes.
+func (c *tipCommand) backlog() error {
+	b, head := c.Backlog, c.store.Head().Height
+	if b.Blocks == 0 {
+		return nil
 	}
-	head := s.Head().Height
-	workload := refchain.New(c.Seed, refchain.Reference)
-	shape := refchain.History
-	for range head {
-		workload.Skip(shape)
+	diffs, writes := generate(&c.workload, refchain.Sized(b.Bytes), b.Blocks), 0
+	if b.Final {
+		c.store.Finalize(head + uint64(b.Blocks))
 	}
-	if c.Full {
-		shape = refchain.Full
+	start, disk := used(), diskuse.Of(os.Getpid())
+	for len(diffs) > 0 {
+		n, first := 0, c.store.Head().Height+1
+		for size := 0; n < len(diffs) && size < b.BatchMB<<20; n++ {
+			size, writes = size+len(diffs[n].Bytes()), writes+diffs[n].Len()
+		}
+		err := c.store.Produce(context.Background(), diffs[:n], func(i int, _ chain.Hash) (chain.Ref, error) {
+			return chain.Ref{Height: first + uint64(i)}, nil
+		})
+		if err != nil {
+			return err
+		}
+		clear(diffs[:n])
+		diffs = diffs[n:]
 	}
-	diffs := generate(&workload, shape, c.Blocks)
-	start := used()
-	err = s.Produce(context.Background(), diffs, func(i int, _ chain.Hash) (chain.Ref, error) {
-		return chain.Ref{Height: head + 1 + uint64(i)}, nil
-	})
-	report("backlog", slices.Concat([]any{"blocks", c.Blocks}, start.since(), sizes(s))...)
-	start = used()
-	if err == nil {
-		err = s.Unwind(s.Head().Height - 1)
-		report("unwind", append([]any{"blocks", 1}, start.since()...)...)
-	}
-	return errors.Join(err, closeStore())
+	rate := int(float64(writes) / time.Since(start.at).Seconds())
+	report("backlog "+diskuse.Of(os.Getpid()).Since(disk, b.Blocks, writes), slices.Concat([]any{"blocks", b.Blocks, "writes_per_s", rate}, start.since(), sizes(c.store))...)
+	return nil
 }

@@ -19,7 +19,6 @@ func main() {
 		Replay  replayCommand  `cmd:"" help:"Replay a history into a new state, checking every root."`
 		Geth    gethCommand    `cmd:"" help:"Apply a history to go-ethereum's trie, with a root for every block."`
 		Tip     tipCommand     `cmd:"" help:"Apply full blocks to a replayed state, then query and unwind it."`
-		Backlog backlogCommand `cmd:"" help:"Apply many blocks above finality at once to a replayed state, as at the end of a catch-up."`
 		Export  exportCommand  `cmd:"" help:"Write a state's chunks to a file, as a server would send them."`
 		Import  importCommand  `cmd:"" help:"Verify a file's chunks and build a new state of them."`
 	}

@@ -169,7 +169,6 @@ func (c *checkpointer) storeTree(root *node, pin *pin, saver *treeSaver) (encode
 			encoded = saver.save(encoded, shard{n, at})
 		}
 		c.versions.movePin(pin, rest...)
-		c.catchUp(pageLog, mirrorLog)
 	}
 	return encoded
 }

@@ -143,8 +143,31 @@ func (t *treeSaver) save(b []byte, s shard) []byte {
 		s.stored, s.oldest[pageLog] = true, base.floor
 		base.put(s.data)
 	}
-	s.node = t.aside().store(s.node, s.at.Len)
+	s.node = t.storeInSteps(s.node, s.at.Len)
 	t.saved.add(s, bytes)
 	t.saved.logEnd = t.logs[pageLog].end.Load()
 	return t.encode(b, s.node, s.at.Len, s.at.Len)
+}
+
+// storeInSteps stores a subtree a megabyte at a time, between blocks.
+func (t *treeSaver) storeInSteps(n *node, depth uint8) *node {
+	if n.isInner() && n.memoryBytes > t.limits.taskBytes {
+		n = t.storeBelow(n, depth)
+	}
+	n = t.aside().store(n, depth)
+	t.catchUp(pageLog, mirrorLog)
+	return n
+}
+
+// storeBelow stores the inner nodes that hang from the record of an inner node.
+func (t *treeSaver) storeBelow(n *node, depth uint8) *node {
+	child := n.child
+	for side, c := range child {
+		if c.isInner() && (depth+1)%recordLevels == 0 {
+			child[side] = t.storeInSteps(c, depth+1)
+		} else if c.isInner() {
+			child[side] = t.storeBelow(c, depth+1)
+		}
+	}
+	return t.aside().withChildren(n, child, depth)
 }

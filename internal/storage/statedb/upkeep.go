@@ -105,22 +105,37 @@ func (u *upkeep) stop() {
 	u.running.Wait()
 }
 
-// headMoved makes the writer wait if checkpoints have fallen behind, or if there is no room to copy
+// holdBack makes the writer wait if the sweep or checkpoints have fallen behind, or if there is no room to copy
 // more of the tree that one holds, as there never is for a window.
-func (u *upkeep) headMoved(window bool) error {
+func (u *upkeep) holdBack(window bool) error {
 	if overdue := u.store.checkpointer.overdue(); overdue >= 3 || overdue >= 1 && window {
 		if err := u.store.Flush(); err != nil {
 			return err
 		}
 	}
-	if w := u.store.writer; w.heap.liveBytes.Load() > w.budget.versionBytes() {
+	w := u.store.writer
+	if w.heap.liveBytes.Load() > w.budget.versionBytes() {
 		u.store.checkpointer.awaitTree()
 	}
-	if window {
+	if !u.inline {
+		w.awaitSweep()
+	}
+	return nil
+}
+
+// headWillMove is where a block waits for upkeep. After the move, that would keep it from its readers, though the next may be far off.
+func (u *upkeep) headWillMove() error {
+	if u.inline {
 		return nil
 	}
-	if !u.inline {
-		u.store.writer.awaitSweep()
+	return u.holdBack(false)
+}
+
+func (u *upkeep) headMoved(window bool) error {
+	if window || u.inline {
+		if err := u.holdBack(window); err != nil || window {
+			return err
+		}
 	}
 	// What is swept in a block that has been begun is lost with it, so a chain that streams is swept at once.
 	if late := u.store.writer.tidiedDraft.Swap(false); !u.inline && (u.delay.Reset(upkeepDelay) || late) {

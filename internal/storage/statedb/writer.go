@@ -24,7 +24,8 @@ type writer struct {
 	cores          int
 	inline         bool
 	pageCacheBytes int64
-	onMove         func(window bool) error // called without mu
+	beforeMove     func() error            // called without mu
+	onMove         func(window bool) error // likewise
 	onBranch       func() error            // likewise, after a branch has moved
 	freeBytes      atomic.Int64            // of the disk, when it was last measured
 	prefetched     atomic.Pointer[prefetched]
@@ -57,6 +58,9 @@ func (w *writer) advance(next change) error { return w.moveHead(next, false) }
 
 // moveHead replaces the head with what a change makes of it, or in a switch with any version.
 func (w *writer) moveHead(next change, isSwitch bool) error {
+	if err := w.beforeMove(); err != nil {
+		return err
+	}
 	window := false
 	err := w.locked(func(head *version, final uint64) error {
 		v, err := next(head)
