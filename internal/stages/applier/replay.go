@@ -55,7 +55,7 @@ func (a *Applier) replay(target *node) {
 	filling := a.head.Recovered() && !r.gathered && !a.isFull(end)
 	if filling || a.window.Resuming() {
 		if r.gather == nil {
-			r.gather = a.loop.After(GatherTime, func() { r.gather, r.gathered = nil, true })
+			a.gather(a.window.SpillTime(at.Height))
 		}
 		return
 	}
@@ -76,6 +76,18 @@ func (a *Applier) replay(target *node) {
 	}
 	a.forks.giveUpFarBelow(end)
 	a.replayBatch(path)
+}
+
+// gather waits for a batch to fill. While blocks keep coming it waits as long as a spill takes, since that may spare a second one.
+func (a *Applier) gather(longest time.Duration) {
+	r, saved := &a.replayer, a.saver.WholeHeight()
+	r.gather = a.loop.After(GatherTime, func() {
+		if r.gather = nil; longest >= 2*GatherTime && a.saver.WholeHeight() > saved && !a.window.Resuming() {
+			a.gather(longest - GatherTime)
+		} else {
+			r.gathered = true
+		}
+	})
 }
 
 // isFull reports whether waiting could add little to a batch that ends in a block.

@@ -8,6 +8,7 @@ package window
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/loop"
@@ -55,6 +56,7 @@ type Window struct {
 
 	plan       statedb.Plan
 	planBlocks uint64 // about how many blocks the planned replay will take
+	diffBytes  int64  // of each
 	resuming   bool
 	covered    uint64
 }
@@ -80,8 +82,16 @@ func (w *Window) SetPlan(plan statedb.Plan, diffBytes int64) {
 	if plan.LackingBytes > 0 && w.plan.LackingBytes == 0 {
 		w.loop.Log.Warn("the disk will fill before the node has caught up", "lacking", units.Bytes(plan.LackingBytes))
 	}
-	w.plan = plan
+	w.plan, w.diffBytes = plan, diffBytes
 	w.planBlocks = min(plan.SpillBlocks, uint64(plan.SpillBytes/max(diffBytes, 1)))
+}
+
+// SpillTime is what a spill would take, if the final blocks above a height are enough for one. Otherwise it is zero.
+func (w *Window) SpillTime(height uint64) time.Duration {
+	if final := w.saver.FinalRun().Last; final <= height || float64(final-height)*float64(w.diffBytes) < float64(w.plan.LeastSpillBytes) {
+		return 0
+	}
+	return w.plan.SpillTime
 }
 
 // Resume takes up the plan of a state that recovery has found at the saved ceiling, and otherwise nil.

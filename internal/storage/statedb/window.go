@@ -80,7 +80,7 @@ func (w *writer) gather(win *window, b Block, root totals, coming uint64) (full 
 		}
 		blocks := min(int64(min(coming, math.MaxInt32))+int64(len(win.blocks)), w.budget.spillBlocks(root))
 		win.spillBytes = w.spillBytes(root)
-		if min(win.spillBytes, blocks*int64(win.diffBytes/len(win.blocks))) <= max(root.extentBytes/8, 3*int64(win.diffBytes)) {
+		if min(win.spillBytes, blocks*int64(win.diffBytes/len(win.blocks))) <= max(w.leastSpillBytes(root), 3*int64(win.diffBytes)) {
 			return true, nil
 		}
 		spill, err := w.directory.newSpill(win.spillBytes, w.budget.spillLoadBytes(root))

@@ -110,6 +110,7 @@ func (w *writer) suit(root totals) {
 	w.siblings.resize(w.budget.siblingBytes(root))
 	w.direct.Store(direct)
 	w.logs[extentLog].uncached.Store(direct)
+	w.logs[undoLog].uncached.Store(direct)
 	if w.workers.resize(min(count, 2+int(w.budget.bytes()/workerBytes))); direct && w.queues != nil {
 		w.workers.useHugePages(w.budget.bytes() / 32)
 	}
