@@ -60,7 +60,7 @@ func (w *writer) apply(ctx context.Context, l line, blocks Blocks, seal sealer) 
 			return nil, err
 		}
 		if win.blocks[0].Ref.Height > final {
-			next, err = w.applyBlock(v, &win.blocks[0], seal)
+			next, err = w.applyRun(v, win.blocks, seal)
 		} else {
 			next, err = w.applyWindow(ctx, v, win, seal)
 		}
@@ -127,6 +127,18 @@ func (w *writer) applyBlock(v *version, b *Block, seal sealer) (_ *version, err 
 			}
 		}
 	}
+	next, err := w.finishBlock(v, b, d, seal, noAddress)
+	if err == nil {
+		err = w.logs[undoLog].flush()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// finishBlock checks a draft's root and logs its history, which has yet to be flushed. Later blocks need nothing of that log below a floor.
+func (w *writer) finishBlock(v *version, b *Block, d draft, seal sealer, floor uint64) (*version, error) {
 	next := d.next
 	if seal != nil {
 		if err := seal(b, next.root.hash); err != nil {
@@ -137,10 +149,7 @@ func (w *writer) applyBlock(v *version, b *Block, seal sealer) (_ *version, err 
 		return nil, w.blame(v, b, next.root.hash)
 	}
 	next.Block, next.hints = b.Ref, v.hints.with(d.replaced.hints, w.budget.hintBytes(v.totals))
-	if next.History, err = w.extend(v, d.replaced, next.splits); err != nil {
-		return nil, err
-	}
-	next.splits = nil
+	next.History, next.splits = w.extend(v, d.replaced, next.splits, floor), nil
 	return next, nil
 }
 

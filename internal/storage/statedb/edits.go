@@ -157,3 +157,10 @@ func cutEdits(edits []edit, last uint64) (upTo, rest []edit) {
 	}
 	return edits, nil
 }
+
+// editsUnder finds those of some sorted edits that are in a subtree.
+func editsUnder(edits []edit, at proof.Prefix) []edit {
+	from := sort.Search(len(edits), func(i int) bool { return edits[i].path.bits() >= at.Bits })
+	under, _ := cutEdits(edits[from:], lastOf(at.Bits, at.Len))
+	return under
+}

@@ -109,8 +109,8 @@ func (r blockRecord) floors() (values, undo uint64) {
 }
 
 // extend returns the history of a version's child.
-func (d *disk) extend(parent *version, replaced reverseDiff, splits []split) (history, error) {
-	valueFloor, undoFloor := min(parent.root.oldest[valueLog], parent.ends[valueLog]), min(d.logs[undoLog].end.Load(), splitFloor(splits))
+func (d *disk) extend(parent *version, replaced reverseDiff, splits []split, floor uint64) history {
+	valueFloor, undoFloor := min(parent.root.oldest[valueLog], parent.ends[valueLog]), min(d.logs[undoLog].end.Load(), splitFloor(splits), floor)
 	r := make(blockRecord, floorsOffset+16)
 	for i, link := range parent.History.Links {
 		link.put(r[i*pointerBytes:])
@@ -129,7 +129,7 @@ func (d *disk) extend(parent *version, replaced reverseDiff, splits []split) (hi
 		h.Links[level] = p
 	}
 	h.ValueFloor, h.UndoFloor = min(h.ValueFloor, valueFloor), min(h.UndoFloor, undoFloor)
-	return h, d.logs[undoLog].flush()
+	return h
 }
 
 // recordAfter finds the record that leads to a height, from Oldest up to the version's parent.

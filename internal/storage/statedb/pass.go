@@ -33,7 +33,7 @@ type pass struct {
 
 	// What it has done.
 	addedLeaves, overflowBytes, copiedBytes atomic.Int64
-	times                                   taskTimes
+	times                                   *taskTimes // may be nil
 	rewrote                                 atomic.Bool
 
 	replaced reverseDiff // each task fills in its share of the leaves and hints

@@ -94,7 +94,7 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	w.space.reset()
 	w.entries, w.extentBytes = w.entries[:0], 0
 	defer w.letGo()
-	if len(edits) > 0 && p.direct.Load() {
+	if len(edits) > 0 && p.times != nil && p.direct.Load() {
 		defer func(began time.Time) { p.times.add(w.reading, time.Since(began)) }(time.Now())
 	}
 	w.nodes, w.passing, w.stores = p.trees, p.aside(), false

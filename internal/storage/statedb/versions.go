@@ -117,7 +117,7 @@ func (vs *versions) publish(next *version, isSwitch bool, memoryBytes int64) {
 	defer vs.mu.Unlock()
 	old := vs.head
 	switch {
-	case isSwitch || next.History.Oldest == next.Block.Height:
+	case isSwitch || next.History.Oldest == next.Block.Height || next.Block.Height > old.Block.Height+1:
 		vs.recent = emptied(vs.recent)
 	case next.Block != old.Block:
 		vs.recent = append(vs.recent, old)

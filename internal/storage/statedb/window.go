@@ -9,12 +9,16 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
-// window is blocks that are applied together. Any block above finality is a window by itself.
+// window is blocks that are applied together. Above finality that is a run; see run.go.
 type window struct {
 	blocks            []Block // without their diffs, once those are spilled
 	writes, diffBytes int
 	spill             *spill // may be nil
 	spillBytes        int64  // that it is for
+}
+
+func (win *window) add(b Block) {
+	win.blocks, win.writes, win.diffBytes = append(win.blocks, b), win.writes+b.Diff.Len(), win.diffBytes+len(b.Diff.Bytes())
 }
 
 // maxPartitions keeps a spill's records, and the list of them, at a useful size.
@@ -25,8 +29,8 @@ func (w *writer) spillBytes(root totals) int64 {
 	return min(root.extentBytes, w.budget.spillLoadBytes(root)*maxPartitions, (w.directory.freeBytes()/4*3-root.extentBytes)/2)
 }
 
-// inWindows extends a line, a window at a time.
-func (w *writer) inWindows(ctx context.Context, l line, blocks Blocks, final uint64, maySpill bool, next func(*version, *window) (*version, error)) error {
+// inWindows extends a line, a window at a time. Unless ofBlocks is set it is an import, which neither spills nor has runs.
+func (w *writer) inWindows(ctx context.Context, l line, blocks Blocks, final uint64, ofBlocks bool, next func(*version, *window) (*version, error)) error {
 	w.measureRoom()
 	var win window
 	end := func(err error) error {
@@ -48,8 +52,19 @@ func (w *writer) inWindows(ctx context.Context, l line, blocks Blocks, final uin
 		if err != nil || ctx.Err() != nil {
 			return cmp.Or(end(ctx.Err()), err)
 		}
+		if b.Ref.Height > final && ofBlocks {
+			if !w.joinsRun(&win, b, l.tip()) {
+				if err := end(nil); err != nil {
+					return err
+				}
+			}
+			if w.joinsRun(&win, b, l.tip()) {
+				win.add(b)
+				continue
+			}
+		}
 		coming := uint64(0)
-		if maySpill {
+		if ofBlocks {
 			coming = final - min(final, b.Ref.Height)
 		}
 		if full, err := w.gather(&win, b, l.tip().totals, coming); full || err != nil || b.Ref.Height >= final {
@@ -72,7 +87,7 @@ func (w *writer) reloaded(v *version) (*version, error) {
 
 // gather adds a block to a window. Once memory is full it spills the window, if enough final blocks are coming.
 func (w *writer) gather(win *window, b Block, root totals, coming uint64) (full bool, err error) {
-	win.blocks, win.writes, win.diffBytes = append(win.blocks, b), win.writes+b.Diff.Len(), win.diffBytes+len(b.Diff.Bytes())
+	win.add(b)
 	if win.spill == nil {
 		full := w.budget.windowIsFull(root, len(win.blocks), win.writes, win.diffBytes) || int64(win.diffBytes) > w.roomForDiffs(root)
 		if !full || coming == 0 {

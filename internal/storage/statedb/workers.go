@@ -28,6 +28,9 @@ func newWorkers() *workers {
 	return &workers{own: new(worker), count: 1, idle: make(chan *worker, maxWorkers), jobs: make(chan func(*worker), 2*maxWorkers)}
 }
 
+// alone is for a job that has jobs of its own.
+func (w *worker) alone() *workers { return &workers{own: w, count: 1} }
+
 // resize is called while all are idle.
 func (ws *workers) resize(count int) {
 	count = min(count, maxWorkers)

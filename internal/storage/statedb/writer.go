@@ -37,6 +37,7 @@ type writer struct {
 
 	mu          sync.Mutex
 	workers     *workers
+	times       taskTimes
 	readers     int          // see depth.go
 	speculation *speculation // may be nil
 	reclaims    uint64       // counts reclaimExtents, which may remove what a step of the sweep has written
@@ -66,7 +67,7 @@ func (w *writer) moveHead(next change, isSwitch bool) error {
 		v, err := next(head)
 		w.speculation = nil
 		if v != nil {
-			window = v.Block.Height > head.Block.Height+1 && !isSwitch || v.Importing != nil
+			window = v.Block.Height > head.Block.Height+1 && v.History.Oldest == v.Block.Height && !isSwitch || v.Importing != nil
 			w.publish(v, final, isSwitch)
 		}
 		return err
@@ -119,7 +120,7 @@ func (w *writer) suit(root totals) {
 // newPass begins a pass over a version, whose edits are of blocks up to a height.
 func (w *writer) newPass(v *version, height uint64, sources [][]byte) *pass {
 	return &pass{
-		trees: w.trees, workers: w.workers, prefetched: w.prefetched.Load(), sources: sources, height: height,
+		trees: w.trees, workers: w.workers, times: &w.times, prefetched: w.prefetched.Load(), sources: sources, height: height,
 		bucketBytes: w.budget.bucketLimit(v.totals), patches: v.isBranch, storeCopies: v.isBranch && w.heap.liveBytes.Load() > w.budget.branchBytes(),
 	}
 }
@@ -157,7 +158,9 @@ func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*v
 	p.keepRedo = int64(len(edits)*writeBytes)+sweepBytes/int64(w.limits.bucketBytes)*int64(2*tileBytes) < 2*w.budget.redoBytes() &&
 		(!v.isBranch || v.redo.bytes()-v.forkRedo < 4*w.budget.redoBytes())
 	end := w.logs[extentLog].end.Load()
-	o, err := w.runAtDepth(p, v.root, edits)
+	var o outcome
+	var err error
+	w.atDepth(func() { o, err = p.run(v.root, proof.Prefix{}, edits) })
 	if err != nil {
 		return nil, nil, err
 	}
@@ -168,13 +171,13 @@ func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*v
 	return next, o.digests, err
 }
 
-// runAtDepth runs a pass with as many workers as suit the disk, if that sets the pace.
-func (w *writer) runAtDepth(p *pass, root *node, edits []edit) (outcome, error) {
+// atDepth runs passes with as many workers as suit the disk, if that sets the pace.
+func (w *writer) atDepth(run func()) {
 	if w.direct.Load() && w.queues != nil {
-		w.workers.most = w.readers
-		defer func() { w.workers.most, w.readers = 0, p.times.readers(w.readers, min(w.workers.count, queueCount)) }()
+		w.workers.most, w.times = w.readers, taskTimes{}
+		defer func() { w.workers.most, w.readers = 0, w.times.readers(w.readers, min(w.workers.count, queueCount)) }()
 	}
-	return p.run(root, proof.Prefix{}, edits)
+	run()
 }
 
 // conclude returns the version that a pass has made, within the budget.
@@ -187,15 +190,19 @@ func (w *writer) conclude(v *version, p *pass, root *node, sweptBytes int64) (*v
 	if err := p.flushFor(root); err != nil {
 		return nil, err
 	}
+	return w.concluded(v, p, root, sweptBytes, w.ends()), nil
+}
+
+func (w *writer) concluded(v *version, p *pass, root *node, sweptBytes int64, ends floors) *version {
 	next := v.withRoot(root)
 	next.redo, next.splits = redoOf(p, v, root), nil
 	if p.keepSplits { // any other pass may change keys without history
 		next.splits = slices.Concat(v.splits, p.splits)
 	}
-	next.ends, next.copiedBytes = w.ends(), v.copiedBytes+p.copiedBytes.Load()
+	next.ends, next.copiedBytes = ends, v.copiedBytes+p.copiedBytes.Load()
 	next.SweepDebt += w.budget.sweepDebt(next.totals, p, int64(next.ends[valueLog]-v.ends[valueLog])) - sweptBytes
 	next.SweepDebt = min(next.SweepDebt, next.extentBytes+w.limits.minSweepBytes) // after one round nothing waits
-	return next, nil
+	return next
 }
 
 // growStep of stored pages are loaded between two blocks, when there is room for them again, and as many are made of patches.
