@@ -259,3 +259,36 @@ func TestAStateFromBeforeTheLastSpilledWindowsIsReplayedBeforeAHeadIsReported(t 
 	}
 	n.mustBoot() // which checks that the head has not fallen
 }
+
+func TestBlocksThatAreWorthASpillAreGatheredWhileTheyComeButNoLongerThanItTakes(t *testing.T) {
+	for name, c := range map[string]struct {
+		leastBytes     int64
+		comesFor, want time.Duration
+	}{
+		"too few for a spill": {1 << 40, time.Hour, stages.GatherTime},
+		"they keep coming":    {1, time.Hour, 6 * stages.GatherTime},
+		"they stop coming":    {1, 2 * stages.GatherTime, 3 * stages.GatherTime},
+	} {
+		w := newWorld()
+		tip, n := w.grow(w.genesis, 300), newNode(t, w, vfs.NewCrashableMem(), stages.Config{})
+		n.plan = statedb.Plan{SpillBytes: 1 << 30, SpillBlocks: 1000, SpillTime: 6 * stages.GatherTime, LeastSpillBytes: c.leastBytes}
+		n.mustBoot()
+		n.firstBlock = tip.Header.Height + 1
+		n.OfferCertificate(tip.certificate())
+		n.announce(tip)
+		n.push(tip.at(1))
+		n.pass(stages.GatherTime) // the first batch brings the plan
+		n.wantHead(tip.at(1))
+		waited := time.Duration(0)
+		for next := uint64(2); n.Head().Height == 1; waited += time.Second {
+			if waited < c.comesFor {
+				n.push(tip.at(next))
+				next++
+			}
+			n.pass(time.Second)
+		}
+		if waited != c.want {
+			t.Errorf("%s: the head moved after %v", name, waited)
+		}
+	}
+}
