@@ -92,10 +92,12 @@ type draft struct {
 
 // write adds to a draft. A later write to a key replaces an earlier one.
 func (w *writer) write(d draft, sources ...[]byte) (draft, error) {
-	defer w.precedence.take()()
 	p, edits := w.newPass(d.next, d.next.Block.Height+1, sources), w.workers.prepare(sources, nil)
+	overdue := w.overdue(d.next, len(edits))
+	p.prefetched = w.valuesToSweep(d.next, overdue)
+	defer w.precedence.take()()
 	p.recordUndo(len(edits))
-	next, _, err := w.derive(d.next, p, edits, w.overdue(d.next, len(edits)))
+	next, _, err := w.derive(d.next, p, edits, overdue)
 	if err != nil {
 		return draft{}, err
 	}

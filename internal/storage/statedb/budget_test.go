@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // smallPages give a state of a few megabytes a few hundred pages.
@@ -92,7 +93,7 @@ func TestOnlyPagesLeaveMemoryAndTheirValuesAreStillReadAhead(t *testing.T) {
 		s.Finalize(Latest)
 		produceSome(t, s, &workload, blocks, 100)
 		head := s.versions.latest()
-		ahead := s.disk.planPrefetch(head.root, head.ends[extentLog]+1, 0, 1<<20)()
+		ahead := s.disk.planPrefetch(head.root, proof.Prefix{}, head.ends[extentLog]+1, 0, 1<<20)()
 		if head.oldest[pageLog] == noAddress || head.innerStored || len(ahead.offsets) != int(head.waiting) {
 			t.Errorf("%d blocks after a start, %d values were read ahead of %+v", blocks, len(ahead.offsets), head.totals)
 		}

@@ -127,6 +127,7 @@ func (w *writer) passSpilled(ctx context.Context, v *version, s *spill, blocks i
 	}
 	p := &spilledPass{pass: w.newPass(v, v.Block.Height+uint64(blocks), nil), writer: w, ctx: ctx, spill: s, from: v, blocks: int32(blocks)}
 	p.window, p.loadBytes = true, w.budget.spillLoadBytes(v.totals)
+	w.prefetched.Store(nil)
 	swept, newBytes := int64(0), w.limits.indexBytes(v.totals)+s.writes*int64(leafBytes)
 	if s.writes*w.limits.maxSweepPerLeaf >= v.extentBytes {
 		p.extentFloor, swept, newBytes = w.logs[extentLog].end.Load()+1, v.SweepDebt, 2*w.limits.fixedBytes(v.totals)
@@ -140,12 +141,19 @@ func (w *writer) passSpilled(ctx context.Context, v *version, s *spill, blocks i
 	return next, o.digests, chain.DiffOf(p.nextDiff), err
 }
 
+// prefetchDepth is that of the subtrees whose waiting values are read together; see prefetchShare.
+const prefetchDepth = 6
+
 func (p *spilledPass) subtree(old *node, at proof.Prefix) (o outcome, err error) {
 	n, err := p.load(old, at.Len)
 	if err != nil {
 		return o, err
 	}
 	defer func(held int) { p.held = p.held[:held] }(len(p.held))
+	if p.extentFloor != 0 && at.Len == min(prefetchDepth, p.spill.depth) {
+		p.prefetched = nil // so that two are not in memory
+		p.prefetched = p.planPrefetch(n, at, p.extentFloor, 0, p.writer.budget.prefetchBytes())()
+	}
 	if !n.isInner() || at.Len == p.spill.depth {
 		return p.partitionsUnder(old, at)
 	}

@@ -149,7 +149,7 @@ func (w *writer) withSweep(v *version, s *sweep, height uint64, keepSplits bool)
 		return v, nil
 	}
 	p := w.newPass(v, height, nil)
-	p.keepSplits, p.swept = keepSplits, s
+	p.keepSplits, p.swept, p.prefetched = keepSplits, s, s.pass.prefetched
 	next, _, err := w.derive(v, p, nil, min(int64(s.pass.extentFloor-oldest), w.limits.sweepStep()))
 	if err == nil && next.root.hash != v.root.hash { // a hash has changed in memory, and those above it now fit it
 		err = wrongHash(proof.Prefix{})
@@ -221,7 +221,15 @@ func (t trees) adopted(from *node, depth uint8, height uint64) (n *node) {
 // prefetchShare of the state has its waiting values read at a time. That takes so many reads for each pass, and a block may be several.
 const prefetchShare = 48
 
-// readValuesAhead returns the waiting values of the extents below an address, and of the next few steps. It holds no lock.
+// valuesToSweep is for a pass that sweeps so many bytes itself. A branch has other pages than the head, and reads theirs one by one.
+func (w *writer) valuesToSweep(v *version, sweepBytes int64) *prefetched {
+	if oldest := v.oldest[extentLog]; sweepBytes > 0 && oldest != noAddress && !v.isBranch {
+		return w.readValuesAhead(oldest + uint64(sweepBytes))
+	}
+	return w.prefetched.Load()
+}
+
+// readValuesAhead returns the waiting values of the extents below an address, and of the next few steps.
 func (w *writer) readValuesAhead(extentFloor uint64) *prefetched {
 	if p := w.prefetched.Load(); p != nil && p.extentFloor >= extentFloor {
 		return p
@@ -229,7 +237,7 @@ func (w *writer) readValuesAhead(extentFloor uint64) *prefetched {
 	w.prefetched.Store(nil) // so that two are not in memory
 	v, pin := w.versions.retainHead()
 	defer w.versions.release(pin)
-	read := w.planPrefetch(v.root, extentFloor, v.extentBytes/prefetchShare, w.budget.prefetchBytes())
+	read := w.planPrefetch(v.root, proof.Prefix{}, extentFloor, v.extentBytes/prefetchShare, w.budget.prefetchBytes())
 	w.versions.movePin(pin) // the head would copy many pages meanwhile
 	p := read()
 	w.prefetched.Store(p)

@@ -154,11 +154,11 @@ func (p *prefetchPlan) collectStored(d *disk) {
 
 // planPrefetch is for the extents below an address, and as many of some more bytes of them as fit its memory.
 // The reading needs no tree. It passes over errors, and the sweep reads what is left out.
-func (d *disk) planPrefetch(root *node, needed uint64, moreBytes int64, memoryBytes int) (read func() *prefetched) {
+func (d *disk) planPrefetch(root *node, at proof.Prefix, needed uint64, moreBytes int64, memoryBytes int) (read func() *prefetched) {
 	var p prefetchPlan
 	for ; ; moreBytes = moreBytes / 3 * 2 {
 		p = prefetchPlan{extentFloor: needed + uint64(moreBytes), logEnd: d.logs[valueLog].end.Load(), roomBytes: memoryBytes, places: p.places[:0]}
-		if p.collect(root, proof.Prefix{}); p.roomBytes >= 0 || moreBytes < d.limits.minSweepBytes {
+		if p.collect(root, at); p.roomBytes >= 0 || moreBytes < d.limits.minSweepBytes {
 			break
 		}
 	}

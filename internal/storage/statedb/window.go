@@ -128,6 +128,7 @@ func (w *writer) passWindow(ctx context.Context, v *version, win *window, blocks
 	} else {
 		p := w.newPass(v, v.Block.Height+uint64(blocks), sourcesOf(win.blocks[:blocks]))
 		p.window, following = blocks > 1, win.blocks[min(blocks, len(win.blocks)-1)].Diff
+		p.prefetched = w.valuesToSweep(v, w.due(v))
 		next, roots, err = w.derive(v, p, w.workers.prepare(p.sources, func(source, _ int) int32 { return int32(source) }), w.due(v))
 	}
 	if err == nil && blocks > 0 {

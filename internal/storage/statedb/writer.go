@@ -120,7 +120,7 @@ func (w *writer) suit(root totals) {
 // newPass begins a pass over a version, whose edits are of blocks up to a height.
 func (w *writer) newPass(v *version, height uint64, sources [][]byte) *pass {
 	return &pass{
-		trees: w.trees, workers: w.workers, times: &w.times, prefetched: w.prefetched.Load(), sources: sources, height: height,
+		trees: w.trees, workers: w.workers, times: &w.times, sources: sources, height: height,
 		bucketBytes: w.budget.bucketLimit(v.totals), patches: v.isBranch, storeCopies: v.isBranch && w.heap.liveBytes.Load() > w.budget.branchBytes(),
 	}
 }
