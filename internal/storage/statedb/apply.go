@@ -52,22 +52,20 @@ type sealer func(b *Block, root chain.Hash) error
 func (w *writer) apply(ctx context.Context, l line, blocks Blocks, seal sealer) error {
 	_, final, _ := w.versions.current()
 	given := 0
-	err := w.inWindows(ctx, l, blocks, final, true, func(v *version, win *window) (next *version, err error) {
+	err := w.inWindows(ctx, l, blocks, final, true, func(v *version, win *window) (*version, error) {
 		if v.Importing != nil {
 			return nil, fmt.Errorf("block %s cannot be applied while a snapshot is being imported", win.blocks[0].Ref)
 		}
 		if err := checkHeights(v.Block.Height, win.blocks); err != nil {
 			return nil, err
 		}
+		given += len(win.blocks)
+		w.backlog = given > 1
+		defer func() { w.backlog = false }()
 		if win.blocks[0].Ref.Height > final {
-			next, err = w.applyRun(v, win.blocks, seal)
-		} else {
-			next, err = w.applyWindow(ctx, v, win, seal)
+			return w.applyRun(v, win.blocks, seal)
 		}
-		if given += len(win.blocks); given > 1 && next != nil && w.budget.mayRest(next) {
-			next.SweepDebt = min(next.SweepDebt, v.SweepDebt)
-		}
-		return next, err
+		return w.applyWindow(ctx, v, win, seal)
 	})
 	if _, lost := errors.AsType[*lostError](err); lost && seal == nil {
 		w.locateAhead(Above(l.tip().Block.Height+1, blocks))

@@ -37,6 +37,7 @@ type writer struct {
 
 	mu          sync.Mutex
 	workers     *workers
+	backlog     bool // the change under way is not the only block of its call
 	times       taskTimes
 	readers     int          // see depth.go
 	speculation *speculation // may be nil
@@ -200,7 +201,9 @@ func (w *writer) concluded(v *version, p *pass, root *node, sweptBytes int64, en
 		next.splits = slices.Concat(v.splits, p.splits)
 	}
 	next.ends, next.copiedBytes = ends, v.copiedBytes+p.copiedBytes.Load()
-	next.SweepDebt += w.budget.sweepDebt(next.totals, p, int64(next.ends[valueLog]-v.ends[valueLog])) - sweptBytes
+	if next.SweepDebt -= sweptBytes; !w.backlog || !w.budget.mayRest(next) {
+		next.SweepDebt += w.budget.sweepDebt(next.totals, p, int64(next.ends[valueLog]-v.ends[valueLog]))
+	}
 	next.SweepDebt = min(next.SweepDebt, next.extentBytes+w.limits.minSweepBytes) // after one round nothing waits
 	return next
 }
