@@ -291,7 +291,7 @@ func TestNodesThatAreCatchingUpOutlastManyChangesOfTheFinalityKey(t *testing.T) 
 	must(t, source.ForceCertificate(t.Context(), chain.SignCertificate(tip.Network, blocks[5400], keys.FinalityKey)))
 
 	configs := []Config{ruledConfig(vfs.NewMem(), source), ruledConfig(vfs.NewMem(), source)}
-	configs[1].Checkpoint = &blocks[100]
+	configs[1].Checkpoint, configs[1].Listen = &blocks[100], "/ip4/127.1.0.1/udp/0/quic-v1" // a server limits the waste of each host
 	joiners := []*Node{run(t, configs[0]), run(t, configs[1])}
 	var readers sync.WaitGroup
 	for _, n := range joiners {

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/sequencer/group"
 )
 
 type rulesCommand struct {
@@ -137,6 +138,7 @@ func (c *rulesSign) Run(ctx context.Context, out io.Writer) error {
 type rulesSubmit struct {
 	target
 	File string `arg:"" help:"The record's file."`
+	Dir  string `type:"path" placeholder:"DIR" help:"Give it to the signers, through the group directory of a member on this machine or a lone signer's journal. The default is to give it to a node."`
 	// Force is for a revocation or a wrong certificate, and off because a mistake would then void blocks. See journal/rules-record.md.
 	Force bool `help:"Also void blocks that have been confirmed, or replace a higher certificate."`
 }
@@ -146,12 +148,15 @@ func (c *rulesSubmit) Run(ctx context.Context, from *sources, out io.Writer) err
 	if err != nil {
 		return err
 	}
-	node := c.find(ctx, from)
-	err = node.SubmitRules(ctx, r, c.Force)
-	if errors.Is(err, api.ErrNoMethod) {
-		err = fmt.Errorf("%s takes no rules record; name the admin socket or the --submit port of a node that is up to date", node.where)
+	done := fmt.Sprintf("Record %s is saved and published.", r.ID())
+	if c.Dir != "" {
+		return announce(out, group.At(c.Dir).SubmitRules(ctx, r, c.Force), done)
 	}
-	return announce(out, err, fmt.Sprintf("Record %s is saved and published.", r.ID()))
+	node := c.find(ctx, from)
+	if err = node.SubmitRules(ctx, r, c.Force); errors.Is(err, api.ErrNoMethod) {
+		err = fmt.Errorf("%s takes no rules record; give --dir, or name the admin socket or the --submit port of a node that is up to date", node.where)
+	}
+	return announce(out, err, done)
 }
 
 type rulesShow struct {

@@ -149,7 +149,7 @@ func (d *devnet) sequence(ctx context.Context) error {
 // openSequencer starts the lone sequencer, which also makes the history from which a new group carries on.
 func (d *devnet) openSequencer(ctx context.Context, own *client.Client) error {
 	sequencer, err := devseq.Open(ctx, devseq.Config{
-		Network: d.network, Seed: d.Seed, BlockBytes: d.BlockBytes, Interval: d.Interval, FinalityLag: d.FinalityLag,
+		Network: d.network, Keys: keysIn(d.dir.path("keys")), Seed: d.Seed, BlockBytes: d.BlockBytes, Interval: d.Interval, FinalityLag: d.FinalityLag,
 		Stream: d.Stream, FS: vfs.Default, Dir: d.dir.path("sequencer", "scratch"),
 	}, own)
 	if err != nil {

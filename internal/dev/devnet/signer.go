@@ -102,7 +102,7 @@ func RunSigner(ctx context.Context, settings string, out io.Writer) (err error) 
 		cancel()
 	}()
 	err = member.Run(ctx, devseq.Config{
-		Network: network, Seed: s.Seed, BlockBytes: s.BlockBytes, Interval: s.Interval, FinalityLag: s.FinalityLag,
+		Network: network, Keys: keysIn(filepath.Join(filepath.Dir(s.Genesis), "keys")), Seed: s.Seed, BlockBytes: s.BlockBytes, Interval: s.Interval, FinalityLag: s.FinalityLag,
 		Stream: s.Stream, Dir: filepath.Join(s.Datadir, "state"),
 	}, admin)
 	return errors.Join(err, own.Close())

@@ -52,7 +52,7 @@ func NewMember(group journal.Log, log *slog.Logger) *Member {
 // Run makes a block at each interval while this member leads, until ctx ends. It keeps cfg.Dir.
 func (m *Member) Run(ctx context.Context, cfg Config, node Node) error {
 	signer, err := sequencer.Open(ctx, sequencer.Config{
-		Genesis: cfg.Network.Genesis, Key: cfg.Network.SequencerKey, Node: node,
+		Genesis: cfg.Network.Genesis, Key: cfg.Network.SequencerKey, Keys: cfg.Keys, Node: node,
 		Group: m.group, FS: cfg.FS, Dir: cfg.Dir, Stream: cfg.Stream, Log: m.log,
 	})
 	if err != nil {

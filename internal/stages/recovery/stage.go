@@ -62,7 +62,8 @@ func (r *Recovery) Report(p *view.Picture) {
 // reportMissingState logs the one loss that neither the store nor the state can see by itself.
 func (r *Recovery) reportMissingState(saved blockstore.Progress) {
 	reached := max(saved.Applied, saved.Checked.Height)
-	if r.wasMissing = r.state.WasAbsent() && reached > 0; r.wasMissing {
+	opened := r.view.Latest() == nil // or else the stages have been made again for a rules record, and the state has been built since
+	if r.wasMissing = opened && r.state.WasAbsent() && reached > 0; r.wasMissing {
 		r.loop.Log.Error("the state on disk is missing, and will be built again; unless it was deleted, check the disk", "reached", reached)
 	}
 }
