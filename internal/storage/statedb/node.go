@@ -47,6 +47,11 @@ type totals struct {
 
 func (n *node) isInner() bool { return n.child[0] != nil }
 
+// detached copies a page or a stored node out of the heap.
+func (n *node) detached() *node {
+	return &node{data: slices.Clone(n.data), totals: n.totals, hash: n.hash}
+}
+
 // trees makes nodes in a heap, and moves them between that and the disk.
 type trees struct {
 	*disk

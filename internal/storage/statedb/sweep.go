@@ -17,6 +17,7 @@ type sweep struct {
 	reclaims uint64
 	bytes    int64
 	pages    []sweptPage // in path order
+	stored   []shard     // that have more of them
 	ended    chan struct{}
 }
 
@@ -44,14 +45,16 @@ func (w *writer) planSweep(v *version) *sweep {
 // collect copies the pages that are due, so that the step keeps no tree in memory.
 func (s *sweep) collect(n *node, at proof.Prefix) {
 	switch {
-	case n.oldest[extentLog] >= s.pass.extentFloor || n.stored:
+	case n.oldest[extentLog] >= s.pass.extentFloor:
+	case n.stored:
+		s.stored = append(s.stored, shard{n.detached(), at})
 	case n.isInner():
 		s.collect(n.child[0], at.Child(0))
 		s.collect(n.child[1], at.Child(1))
 	case n.isPatch():
 		s.collect(s.pass.unpatch(n, at.Len), at)
 	case !isMarked(at) || !s.pass.limits.maySplit(n):
-		s.pages = append(s.pages, sweptPage{at: at, old: &node{data: slices.Clone(n.data), totals: n.totals, hash: n.hash}})
+		s.pages = append(s.pages, sweptPage{at: at, old: n.detached()})
 	}
 }
 
@@ -67,6 +70,8 @@ func (l *limits) maySplit(n *node) bool {
 func (w *writer) runSweep(s *sweep) {
 	p := s.pass
 	p.prefetched = w.readValuesAhead(p.extentFloor)
+	w.loadAll(&s.stored, s.collect)
+	slices.SortFunc(s.pages, func(a, b sweptPage) int { return cmp.Compare(a.at.Bits, b.at.Bits) })
 	var tasks [][]sweptPage
 	for rest := s.pages; len(rest) > 0; {
 		n := 0

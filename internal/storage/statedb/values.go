@@ -110,7 +110,7 @@ func (p *prefetchPlan) collect(n *node, at proof.Prefix) {
 	switch {
 	case n.oldest[extentLog] >= p.extentFloor || p.roomBytes < 0 || n.waiting == 0:
 	case n.stored:
-		p.stored = append(p.stored, shard{&node{data: slices.Clone(n.data), totals: n.totals, hash: n.hash}, at})
+		p.stored = append(p.stored, shard{n.detached(), at})
 		p.roomBytes -= int(n.waiting) * (usualEntryBytes + prefetchOverheadBytes)
 	case n.isInner():
 		p.collect(n.child[0], at.Child(0))
@@ -131,22 +131,22 @@ func (p *prefetchPlan) add(leaves []leaf) {
 	}
 }
 
-// collectStored reads the stored parts, a level at a time.
-func (p *prefetchPlan) collectStored(d *disk) {
+// loadAll reads a list of stored nodes in batches, between blocks, and passes over errors. A visit may add to
+// the list, and must copy what it keeps.
+func (d *disk) loadAll(list *[]shard, visit func(*node, proof.Prefix)) {
 	var space arena
-	for len(p.stored) > 0 {
-		batch, nodes := p.stored[:min(len(p.stored), queueReads)], []*node(nil)
+	for len(*list) > 0 {
+		batch, nodes := (*list)[:min(len(*list), queueReads)], []*node(nil)
 		for _, s := range batch {
 			nodes = append(nodes, s.node)
-			p.roomBytes += int(s.waiting) * (usualEntryBytes + prefetchOverheadBytes)
 		}
 		space.reset()
 		d.precedence.yield()
 		t := d.aside().preload(nodes, &space)
-		t.scratch, p.stored = &space, p.stored[len(batch):]
+		t.scratch, *list = &space, (*list)[len(batch):]
 		for _, s := range batch {
 			if n, err := t.load(s.node, s.at.Len); err == nil {
-				p.collect(n, s.at)
+				visit(n, s.at)
 			}
 		}
 	}
@@ -163,7 +163,10 @@ func (d *disk) planPrefetch(root *node, at proof.Prefix, needed uint64, moreByte
 		}
 	}
 	return func() *prefetched {
-		p.collectStored(d)
+		d.loadAll(&p.stored, func(n *node, at proof.Prefix) {
+			p.roomBytes += int(n.waiting) * (usualEntryBytes + prefetchOverheadBytes) // as it was counted while it was stored
+			p.collect(n, at)
+		})
 		return d.prefetch(p.places, p.logEnd, p.size, p.extentFloor)
 	}
 }
