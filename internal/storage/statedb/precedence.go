@@ -18,26 +18,38 @@ const (
 // and so its bursts, which grow with the state, are spread over the gaps between blocks. The nil one never waits.
 type precedence struct {
 	mu           sync.Mutex
-	done         chan struct{} // nil unless a block is being applied
+	applying     bool
 	began, ended time.Time     // the turn of the blocks, and the last of them
+	hurrying     int           // callers who are waiting for upkeep
+	changed      chan struct{} // is closed when a wait may be over
+}
+
+func newPrecedence() *precedence { return &precedence{changed: make(chan struct{})} }
+
+func (p *precedence) change(do func()) {
+	if p != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		do()
+		close(p.changed)
+		p.changed = make(chan struct{})
+	}
 }
 
 // take is called with the lock on changes.
 func (p *precedence) take() (release func()) {
-	if p == nil {
-		return func() {}
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.done = make(chan struct{}); time.Since(p.ended) > 4*briefGap {
-		p.began = time.Now()
-	}
-	return func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		close(p.done)
-		p.done, p.ended = nil, time.Now()
-	}
+	p.change(func() {
+		if p.applying = true; time.Since(p.ended) > 4*briefGap {
+			p.began = time.Now()
+		}
+	})
+	return func() { p.change(func() { p.applying, p.ended = false, time.Now() }) }
+}
+
+// hurry lets upkeep go at full speed while somebody waits for it.
+func (p *precedence) hurry() (done func()) {
+	p.change(func() { p.hurrying++ })
+	return func() { p.change(func() { p.hurrying-- }) }
 }
 
 // yield returns once no block is being applied, or blocks have had their turn. It must not be called amid one.
@@ -45,20 +57,20 @@ func (p *precedence) take() (release func()) {
 func (p *precedence) yield() (expected bool) {
 	for p != nil {
 		p.mu.Lock()
-		done, left, gap := p.done, longestTurn-time.Since(p.began), time.Since(p.ended)
+		applying, hurried, changed := p.applying, p.hurrying > 0, p.changed
+		left, gap := longestTurn-time.Since(p.began), time.Since(p.ended)
 		p.mu.Unlock()
 		switch {
-		case done == nil && gap >= briefGap:
+		case !hurried && !applying && gap >= briefGap:
 			return gap < longestGap
-		case left <= 0:
+		case hurried || left <= 0:
 			return false
-		case done == nil:
-			time.Sleep(briefGap - gap)
-		default:
-			select {
-			case <-done:
-			case <-time.After(left):
-			}
+		case !applying:
+			left = min(left, briefGap-gap)
+		}
+		select {
+		case <-changed:
+		case <-time.After(left):
 		}
 	}
 	return false

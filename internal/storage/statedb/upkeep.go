@@ -115,7 +115,9 @@ func (u *upkeep) holdBack(window bool) error {
 	}
 	w := u.store.writer
 	if w.heap.liveBytes.Load() > w.budget.versionBytes() {
+		done := w.precedence.hurry()
 		u.store.checkpointer.awaitTree()
+		done()
 	}
 	if !u.inline {
 		w.awaitSweep()
@@ -202,5 +204,5 @@ func (u *upkeep) checkpoint(context.Context) error {
 	if u.store.checkpointer.overdue() == 0 && !u.store.disk.oneCopy.Load() && !u.store.disk.replaced.Load() {
 		return nil
 	}
-	return u.store.Flush()
+	return u.store.flush()
 }

@@ -17,7 +17,7 @@ import (
 func TestUpkeepWaitsForEveryPartOfABlockButNotForABacklog(t *testing.T) {
 	testmark.OnFakeClock(t, func(t *testing.T) {
 		const partTime = 10 * time.Millisecond
-		p := new(precedence)
+		p := newPrecedence()
 		for parts, want := range map[int]time.Duration{3: 3*partTime + briefGap, 100: longestTurn} {
 			time.Sleep(time.Second)
 			go func() {
@@ -34,6 +34,12 @@ func TestUpkeepWaitsForEveryPartOfABlockButNotForABacklog(t *testing.T) {
 				t.Errorf("beside %d parts it waited %v, and expects a block: %v", parts, waited, expected)
 			}
 			time.Sleep(time.Duration(parts) * partTime)
+		}
+		time.Sleep(time.Second)
+		defer p.take()()
+		time.AfterFunc(partTime, func() { p.hurry() })
+		if began := time.Now(); p.yield() || time.Since(began) != partTime {
+			t.Errorf("it waited %v, though a caller was waiting for it", time.Since(began))
 		}
 	})
 }
