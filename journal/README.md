@@ -18,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [rules-record.md](rules-record.md) | Changing keys with no restart: the rules, a model that searches them, and five holes. It is not built yet |
 | [group-member.md](group-member.md) | A signer in a group: the high-water mark, hot standbys, passing the lead, and why the roll call went |
 | [signing-rules.md](signing-rules.md) | Why each block outweighs, how finality is settled in the journal, what an operator may overrule, and how a group takes up new kinds of entry |
+| [nearest-leader.md](nearest-leader.md) | How the lead returns to a near member, and what keeps a commit from queueing |
 | [one-signer.md](one-signer.md) | A lone signer as a group of one, and what still sets it apart |
 | [recorded-keys.md](recorded-keys.md) | How a group agrees on its keys with no round trip in a commit |
 | [replicated-journal.md](replicated-journal.md) | Raft among the signers: the transport, snapshots of 40 bytes, old disks, and what failover costs |

@@ -2,12 +2,15 @@ package sequencer_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/sequencer"
 )
@@ -81,4 +84,39 @@ func TestASuccessorSendsTheLastBlocksSegmentsAtItsElectionAndBeforeItsOwn(t *tes
 			}
 		})
 	}
+}
+
+// slowSavingNode shows a header at once, and takes a while to save its block.
+type slowSavingNode struct {
+	*treeNode
+	came *sync.Map
+}
+
+func (n slowSavingNode) SubmitHeader(ctx context.Context, h *chain.Header) error {
+	came, _ := n.came.LoadOrStore(h.Height, time.Now())
+	time.Sleep(time.Until(came.(time.Time).Add(buildTime * 3 / 2)))
+	return n.treeNode.SubmitHeader(ctx, h)
+}
+
+func TestAHeaderLeavesAtItsCommitThoughTheNodeIsStillSavingItsParent(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+		node := slowSavingNode{a.node, new(sync.Map)}
+		a.cfg.Node = node
+		a.reopen()
+		a.seal(1)
+		var proposed []time.Time
+		for range 40 {
+			block := a.build()
+			time.Sleep(buildTime)
+			_, err := block.Propose(g.Context())
+			g.check(err)
+			proposed = append(proposed, time.Now())
+		}
+		time.Sleep(time.Minute)
+		for i, at := range proposed {
+			if came, _ := node.came.Load(uint64(2 + i)); came.(time.Time).Sub(at) != commitTime {
+				g.Fatalf("header %d left %s after its proposal", 2+i, came.(time.Time).Sub(at))
+			}
+		}
+	})
 }

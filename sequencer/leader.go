@@ -242,7 +242,9 @@ func (m *member) send(blocks []*seal.Sealed, streamed *stream, published func(jo
 	outcome := m.append(journal.Entry{Blocks: blocksOf(blocks)})
 	end := m.next.end
 	m.next.unlock()
-	m.pending = append(m.pending, p)
+	if m.pending = append(m.pending, p); streamed != nil && len(m.pending) > 1 {
+		m.running.Go(func() { m.publisher.overtake(m.ctx, p, end) })
+	}
 	m.running.Go(func() {
 		err := outcome()
 		committed := err == nil

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
@@ -41,6 +42,8 @@ type publisher struct {
 	vouched    journal.Position // an end of the journal that may be published even in doubt
 	resent     *stream          // see resend
 	resentTerm uint64           // exceeds the term for which that was started
+
+	busyWith atomic.Uint64 // the journal's count of entries when the delivery that is under way began, or zero
 
 	mu      sync.Mutex
 	own     map[chain.Ref]*Proposal // whose blocks have segments, which spread faster
@@ -98,6 +101,8 @@ func (p *publisher) publish(ctx context.Context, check bool, checked journal.Pos
 	if p.vouched = cmp.Or(checked, p.vouched); now.Base == nil {
 		return nil
 	}
+	p.busyWith.Store(now.End.Count)
+	defer p.busyWith.Store(0)
 	d := p.deliver(ctx, now, current, false)
 	if errors.Is(d.err, api.ErrRejected) && p.s.journal.Record() != nil && p.s.shareRules(ctx) == nil { // the node may not have known the key
 		d = p.deliver(ctx, now, current, false)
@@ -228,6 +233,28 @@ func (p *publisher) submit(ctx context.Context, ref chain.Ref, whole bool) error
 		_ = p.resent.wait(ctx) // which only keeps the order
 	}
 	return p.s.submitSealed(ctx, sealed, streamed)
+}
+
+// overtake hands over a proposal's headers as soon as they are committed, if the publisher is still waiting for
+// the node to save an earlier block. Otherwise a slow disk there would add to every block's lag, and could fall ever further behind.
+func (p *publisher) overtake(ctx context.Context, proposal *Proposal, end journal.Position) {
+	for now := p.s.journal.State(); now.End.Count < end.Count; now = p.s.journal.State() {
+		select {
+		case <-now.Changed:
+		case <-proposal.done:
+			return
+		}
+	}
+	if busyWith := p.busyWith.Load(); busyWith == 0 || busyWith >= end.Count || proposal.stream.wait(ctx) != nil || !proposal.stream.submitted {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for _, b := range proposal.blocks {
+		if _, committed := p.s.journal.Find(b.Header.Ref()); committed && p.s.log.Current() {
+			_ = p.s.cfg.Node.SubmitHeader(ctx, b.Header) // the publisher comes to it too
+		}
+	}
 }
 
 // expect has a proposal's blocks handed over in segments if they are committed, until withdraw is called.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/lab/steps"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer/group"
 	"github.com/tessel-network/tessel/sequencer/journal"
@@ -206,6 +207,7 @@ func (s *signers) start(o options, dir string) (err error) {
 		}
 		go s.watch(i, o.Writes == 0)
 		if o.Writes == 0 {
+			s.all[i].ShowObstacle(func() error { return nil })
 			go s.sign(i)
 		} else if err := s.startSequencer(o, i, dir, keys); err != nil {
 			return err
@@ -240,7 +242,11 @@ func runSigners(o options) error {
 	took := map[string][]int64{}
 	note := func(what string, d time.Duration) { took[what] = append(took[what], d.Milliseconds()) }
 	for round := range o.Failovers {
-		time.Sleep(o.Warmup)
+		wasFar, _ := s.all[2].Lead()
+		gap := s.longestGap(o.Warmup, func() {})
+		if isFar, _ := s.all[2].Lead(); round > 0 && wasFar.Mine && !isFar.Mine {
+			note("gap as the lead returns from signer 2", gap)
+		}
 		leader := &s.all[round%3]
 		for _, i := range []int{(round + 1 + round/3%2) % 3, round % 3} { // so that every pair has its turn
 			if lead, _ := s.all[i].Lead(); !lead.Mine {
@@ -263,6 +269,9 @@ func runSigners(o options) error {
 	for _, what := range slices.Sorted(maps.Keys(took)) {
 		ms, n := slices.Sorted(slices.Values(took[what])), len(took[what])
 		fmt.Printf("%s: least %d ms, p50 %d, p90 %d, p99 %d, most %d, of %d\n", what, ms[0], ms[n/2], ms[n*9/10], ms[n*99/100], ms[n-1], n)
+	}
+	for i := range s.all {
+		fmt.Println("signer", i, "mean ms:", steps.Of(s.all[i].Group).Since())
 	}
 	lead, _ := s.all[0].Lead()
 	fmt.Println("elections, of which each gap needs one:", lead.Term-first.Term)

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/lab/signer"
+	"github.com/tessel-network/tessel/lab/steps"
 	"github.com/tessel-network/tessel/sequencer"
 	"github.com/tessel-network/tessel/sequencer/group"
 )
@@ -31,6 +32,7 @@ func (p *process) sign(ctx context.Context, submitURL string) error {
 	}
 	defer g.Close()
 	go p.found(ctx, g)
+	go logSteps(ctx, g)
 
 	node := client.New(submitURL)
 	defer node.Close()
@@ -61,6 +63,15 @@ func (p *process) sign(ctx context.Context, submitURL string) error {
 	}
 	<-ctx.Done()
 	return ctx.Err()
+}
+
+// logSteps says once a second where the time of commits has gone.
+func logSteps(ctx context.Context, g *group.Group) {
+	for means := steps.Of(g); ctx.Err() == nil; time.Sleep(time.Second) {
+		if line := means.Since(); line != "" {
+			slog.Info("steps of a commit", "mean ms", line)
+		}
+	}
 }
 
 func (p *process) memberKey(node int) ed25519.PrivateKey {

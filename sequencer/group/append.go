@@ -75,7 +75,7 @@ func (g *Group) enqueue(p proposal) error {
 		return err
 	}
 	g.bursts.sendAhead(p.data, members)
-	given := make(chan struct{})
+	queuedAt, given := time.Now(), make(chan struct{})
 	previous := g.lastGiven.Swap(&given)
 	g.queued.Add(1)
 	go func() {
@@ -83,6 +83,7 @@ func (g *Group) enqueue(p proposal) error {
 			<-*previous
 		}
 		p.future <- g.raft.Apply(p.data, commitTimeout)
+		g.metrics.step("queue", "", queuedAt)
 		g.queued.Add(-1)
 		close(given)
 	}()

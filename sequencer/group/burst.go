@@ -5,31 +5,31 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"maps"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/tessel-network/tessel/internal/net/udp"
 )
 
 const (
 	// leastBurstBytes is what a new TCP connection sends at once. Smaller entries stay in Raft's messages.
 	leastBurstBytes = 14 << 10
-	// ipBytes is what IPv6 and UDP add to a datagram.
-	ipBytes = 48
-	// paceSlack is how far the sending may be ahead of its rate, or make up for lost time. Timers are no finer.
-	paceSlack = time.Millisecond
+	// maxYielded is how many bursts may wait while those that a commit needs go first. More would slow a failover.
+	maxYielded = 8
 )
 
 // bursts sends large entries as parcels over UDP, at each member's rate. Raft's message then only names the parcel,
 // and the member's inbox puts the entry back. If that fails despite repairs, so does the message, and Raft sends it again.
 type bursts struct {
-	group   *Group
-	socket  *net.UDPConn // nil if its port was taken
-	queue   chan *burst
-	repairs chan repair
+	group  *Group
+	socket udp.Socket // nil if its port was taken
+	// Urgent are for the nearest members, which make a majority, and interrupt those in queue.
+	urgent, queue chan *burst
+	repairs       chan repair
 
 	mu        sync.Mutex
 	receivers map[string]*receiver // by ID
@@ -43,6 +43,7 @@ type receiver struct {
 	key      [32]byte
 	distance time.Duration // the quickest call to it
 	level    bool
+	needed   bool     // for the soonest majority
 	ahead    []*burst // that no message has named yet
 	kept     []*burst // for repairs
 
@@ -51,12 +52,17 @@ type receiver struct {
 
 // burst is an entry on its way to one member.
 type burst struct {
-	id     parcelID
-	entry  []byte
-	to     netip.AddrPort
-	mbit   int
-	sealer cipher.AEAD
-	sent   chan struct{}
+	id       parcelID
+	entry    []byte
+	to       netip.AddrPort
+	mbit     int
+	sealer   cipher.AEAD
+	sent     chan struct{}
+	queuedAt time.Time
+
+	// These belong to the sending goroutine.
+	parcel *parcel // while it is leaving
+	next   int     // of its pieces
 
 	// The mutex of bursts guards these.
 	sentAt  time.Time // zero while it or a repair has yet to leave
@@ -102,8 +108,11 @@ func (b *bursts) sendAhead(entry []byte, members roster) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	maps.DeleteFunc(b.receivers, func(_ string, r *receiver) bool { return members.index(r.member.String()) < 0 })
+	needed := members.majority() - 1
 	for _, r := range slices.SortedFunc(maps.Values(b.receivers), func(r, s *receiver) int { return cmp.Compare(r.distance, s.distance) }) {
-		if !r.level {
+		if r.needed = r.level && needed > 0 && members.voters().index(r.member.String()) >= 0; r.needed {
+			needed--
+		} else if !r.level {
 			continue
 		}
 		if begun := b.begin(r, entry); begun != nil {
@@ -115,7 +124,7 @@ func (b *bursts) sendAhead(entry []byte, members roster) {
 // begin returns nil if an entry is to go by TCP.
 func (b *bursts) begin(r *receiver, entry []byte) *burst {
 	if len(entry) >= leastBurstBytes && r.mbit > 0 {
-		if begun := r.newBurst(entry, r.mbit); b.enqueue(begun) {
+		if begun := r.newBurst(entry, r.mbit); b.enqueue(begun, r.needed) {
 			r.kept = appendBounded(r.kept, begun)
 			return begun
 		}
@@ -123,9 +132,13 @@ func (b *bursts) begin(r *receiver, entry []byte) *burst {
 	return nil
 }
 
-func (b *bursts) enqueue(next *burst) bool {
+func (b *bursts) enqueue(next *burst, urgent bool) bool {
+	queue := b.queue
+	if next.queuedAt = time.Now(); urgent {
+		queue = b.urgent
+	}
 	select {
-	case b.queue <- next:
+	case queue <- next:
 		return true
 	default:
 		return false
@@ -165,6 +178,7 @@ func (b *bursts) abridge(id raft.ServerID, m *raft.AppendEntriesRequest) *raft.A
 			continue
 		}
 		b.awaitSent(claimed)
+		b.group.metrics.step("send", string(id), claimed.queuedAt)
 		if short == m {
 			short = new(*m)
 			short.Entries = slices.Clone(m.Entries)
@@ -188,26 +202,52 @@ func (b *bursts) answered(id raft.ServerID, err error) {
 	}
 }
 
-// send returns once the member stops.
+// send returns once the member stops. Between two runs of datagrams it turns to a repair, for which a message is waiting, or to an urgent burst.
 func (b *bursts) send() {
-	out := pacer{socket: b.socket, buffer: make([]byte, maxDatagram)}
-	for {
-		select {
-		case next := <-b.queue:
-			for p, i := next.parcel(), 0; i < p.pieces() && b.group.ctx.Err() == nil; i++ {
-				if len(b.repairs) > 0 { // for which a message is waiting
-					b.resend(&out, <-b.repairs)
-				}
-				out.write(next, p, i, next.mbit)
+	out := pacer{socket: b.socket, run: make([]byte, 0, runDatagrams*maxDatagram)}
+	var urgent, other *burst
+	for b.group.ctx.Err() == nil {
+		if urgent == nil && len(b.urgent) > 0 {
+			urgent = <-b.urgent
+		}
+		if other == nil && len(b.queue) > 0 {
+			other = <-b.queue
+		}
+		switch {
+		case len(b.repairs) > 0:
+			b.resend(&out, <-b.repairs)
+		case urgent != nil && len(b.queue) < maxYielded:
+			urgent = b.sendRun(&out, urgent)
+		case other != nil:
+			other = b.sendRun(&out, other)
+		default:
+			select {
+			case urgent = <-b.urgent:
+			case other = <-b.queue:
+			case next := <-b.repairs:
+				b.resend(&out, next)
+			case <-b.group.ctx.Done():
 			}
-			b.noteSent(next)
-			close(next.sent)
-		case next := <-b.repairs:
-			b.resend(&out, next)
-		case <-b.group.ctx.Done():
-			return
 		}
 	}
+}
+
+// sendRun returns the burst, or nil once all of it has left.
+func (b *bursts) sendRun(out *pacer, of *burst) *burst {
+	if of.parcel == nil {
+		of.parcel = of.cut()
+	}
+	var run []int
+	for ; of.next < of.parcel.pieces() && len(run) < runDatagrams; of.next++ {
+		run = append(run, of.next)
+	}
+	if out.write(of, of.parcel, run, of.mbit); of.next < of.parcel.pieces() {
+		return of
+	}
+	of.parcel = nil
+	b.noteSent(of)
+	close(of.sent)
+	return nil
 }
 
 func (b *bursts) noteSent(sent *burst) {
@@ -216,26 +256,8 @@ func (b *bursts) noteSent(sent *burst) {
 	sent.sentAt = time.Now()
 }
 
-func (b *burst) parcel() *parcel {
+func (b *burst) cut() *parcel {
 	p := newParcel(b.id, len(b.entry))
 	p.fill(b.entry)
 	return p
-}
-
-// pacer spaces the datagrams to all members, as they share an uplink.
-type pacer struct {
-	socket *net.UDPConn
-	buffer []byte
-	free   time.Time // when the link is
-}
-
-func (out *pacer) write(of *burst, p *parcel, piece, mbit int) {
-	datagram := p.seal(out.buffer, of.sealer, piece)
-	_, _ = out.socket.WriteToUDPAddrPort(datagram, of.to) // as if it were lost
-	onLink := time.Duration(len(datagram)+ipBytes) * 8 * time.Microsecond / time.Duration(mbit)
-	now := time.Now()
-	out.free = now.Add(max(out.free.Sub(now), -paceSlack) + onLink)
-	if ahead := out.free.Sub(now); ahead > paceSlack {
-		time.Sleep(ahead - paceSlack/2)
-	}
 }

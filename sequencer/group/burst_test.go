@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -67,13 +68,13 @@ func TestOnlyAMembersUnchangedDatagramOpens(t *testing.T) {
 
 // lossy loses every so many datagrams.
 type lossy struct {
-	net.Conn
+	io.Reader
 	every, read *atomic.Int64
 }
 
 func (l lossy) Read(p []byte) (int, error) {
 	for {
-		if n, err := l.Conn.Read(p); err != nil || l.read.Add(1)%l.every.Load() != 0 {
+		if n, err := l.Reader.Read(p); err != nil || l.read.Add(1)%l.every.Load() != 0 {
 			return n, err
 		}
 	}
@@ -99,7 +100,7 @@ func newBurstingCluster(t *testing.T, size int, lossEvery int64) (*cluster, *ato
 	c.blockBytes = 2 * leastBurstBytes
 	every.Store(lossEvery)
 	for _, m := range c.machines {
-		m.cfg.wrapInbox = func(socket net.Conn) net.Conn { return lossy{socket, every, new(atomic.Int64)} }
+		m.cfg.wrapInbox = func(socket io.Reader) io.Reader { return lossy{socket, every, new(atomic.Int64)} }
 	}
 	c.keepSetting(func(r *rate) { r.backoff = min(r.backoff, surveyPeriod) }) // a busy machine fails many probes
 	return c, every
@@ -168,14 +169,14 @@ func (c *cluster) foundMetered() (withoutTCP func() bool) {
 
 // secondCopies loses the first copy of each parcel's first pieces.
 type secondCopies struct {
-	net.Conn
+	io.Reader
 	pieces uint16
 	seen   map[[nonceBytes]byte]bool
 }
 
 func (s secondCopies) Read(p []byte) (int, error) {
 	for {
-		n, err := s.Conn.Read(p)
+		n, err := s.Reader.Read(p)
 		nonce := [nonceBytes]byte(p)
 		if err != nil || s.seen[nonce] || binary.BigEndian.Uint16(p[len(parcelID{}):]) >= s.pieces {
 			return n, err
@@ -203,7 +204,7 @@ func wantParcelsRepaired(t *testing.T, edit func(*rate)) {
 			c, _ := newBurstingCluster(t, 3, someLosses)
 			c.keepSetting(edit)
 			for _, m := range c.machines {
-				m.cfg.wrapInbox = func(socket net.Conn) net.Conn { return secondCopies{socket, pieces, map[[nonceBytes]byte]bool{}} }
+				m.cfg.wrapInbox = func(socket io.Reader) io.Reader { return secondCopies{socket, pieces, map[[nonceBytes]byte]bool{}} }
 			}
 			c.eventually("blocks reach every member without TCP", c.foundMetered())
 		})

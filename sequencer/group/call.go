@@ -70,6 +70,7 @@ type response struct {
 	Introduction []byte `json:",omitzero"` // of the caller
 
 	from netip.AddrPort // where the call was answered
+	trip time.Duration  // from the request to this
 }
 
 // rejection is an error after which nothing has changed.
@@ -95,7 +96,11 @@ func (g *Group) call(ctx context.Context, to Member, r request) (response, error
 		return response{}, err
 	}
 	r.From, r.Keys, r.Format = &g.self, lastKeys(g.cfg.Genesis.Sequencers), int(g.links.format.Load())
+	asked := time.Now()
 	got, err := exchange(ctx, conn, r)
+	if err == nil {
+		got.trip = time.Since(asked)
+	}
 	if err == nil && (r.Op == opReport || r.Op == opConfirm) && len(got.Report.Standing.Sequencers) == 0 {
 		return response{}, errTooOld
 	}

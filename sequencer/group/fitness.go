@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,8 +34,9 @@ type fitness struct {
 
 type heardStanding struct {
 	journal.Standing
-	bound   logPosition // see recovery
-	askedAt time.Time   // zero once it has failed to answer
+	bound   logPosition   // see recovery
+	reach   time.Duration // see nearest
+	askedAt time.Time     // zero once it has failed to answer
 }
 
 func (s heardStanding) counts() bool { return time.Since(s.askedAt) < standingTime }
@@ -144,7 +146,7 @@ func (f *fitness) learn(m Member, got answer, askedAt time.Time) {
 	case got.err != nil:
 		f.others[m.String()] = heardStanding{Standing: last.Standing}
 	default:
-		f.others[m.String()] = heardStanding{got.Standing, got.Bound, askedAt}
+		f.others[m.String()] = heardStanding{got.Standing, got.Bound, got.Reach, askedAt}
 	}
 }
 
@@ -167,7 +169,13 @@ func (f *fitness) of(m Member) (_ heardStanding, heard bool) {
 	return heardStanding{}, false
 }
 
-// fitFirst puts the heirs that could build before the others. A member can be wrong about that, as about its key.
+func (f *fitness) sincePassed() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Since(f.passedAt)
+}
+
+// fitFirst puts the heirs that could build before the others, and of those one that is clearly nearer to a majority. A member can be wrong about that, as about its key.
 // So a lead that has come back goes round in the given order, and reaches them all.
 func (f *fitness) fitFirst(heirs roster) roster {
 	f.mu.Lock()
@@ -181,6 +189,13 @@ func (f *fitness) fitFirst(heirs roster) roster {
 		} else {
 			rest = append(rest, heir)
 		}
+	}
+	if !cameBack {
+		slices.SortStableFunc(first, func(a, b seat) int {
+			ours, _ := f.of(a.Member)
+			theirs, _ := f.of(b.Member)
+			return cmp.Compare(ours.reach/leastGain, theirs.reach/leastGain)
+		})
 	}
 	return append(first, rest...)
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/net/udp"
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/internal/util/logqueue"
 	"github.com/tessel-network/tessel/internal/util/unixsock"
@@ -68,7 +69,7 @@ type Config struct {
 	FS      vfs.FS       // nil means the operating system's; with any other there is no socket
 
 	wrap      func(to Member, conn net.Conn) net.Conn         // lets tests cut links
-	wrapInbox func(net.Conn) net.Conn                         // and lose datagrams
+	wrapInbox func(io.Reader) io.Reader                       // and lose datagrams
 	lookup    func(context.Context, string) ([]string, error) // and play the name server
 	knows     int                                             // and an earlier release; zero means journal.Format
 }
@@ -105,6 +106,7 @@ type Group struct {
 	issued     sync.Map // by ID
 	lag        lag
 	fitness    fitness
+	nearest    nearest
 	heard      atomic.Pointer[answers]          // in the last survey
 	commands   atomic.Pointer[journal.Commands] // of its sequencer
 	changing   sync.Mutex                       // is held while the members are changed
@@ -132,6 +134,7 @@ func Open(cfg Config) (*Group, error) {
 	g.recovery.obstacle = "it is asking the other members how far they are"
 	g.leadership.changed, g.leadership.failedAt = make(chan struct{}), map[string]logPosition{}
 	g.fitness.others = map[string]heardStanding{}
+	g.nearest.trips, g.nearest.offers = map[string][]time.Duration{}, map[string]offer{}
 	g.heard.Store(&answers{})
 	if err = g.openDir(); err == nil {
 		err = g.start()
@@ -187,8 +190,9 @@ func (g *Group) openDir() error {
 		return fmt.Errorf("cannot lock %s, which another signer may be using: %w", dir, err)
 	}
 	g.lock = lock
-	g.replica = &replica{stop: g.stop}
+	g.replica = &replica{stop: g.stop, metrics: g.metrics}
 	if g.store, err = openStore(fs, logDir, owner, g.cfg.Log, g.stop); err == nil {
+		g.store.metrics = g.metrics
 		g.replica.journal, err = journal.OpenSpoiled(fs, journalDir, g.cfg.Genesis)
 	}
 	if err != nil {
@@ -254,8 +258,8 @@ func (g *Group) start() (err error) {
 func (g *Group) startBursts() {
 	g.bursts.group, g.bursts.queue, g.bursts.receivers = g, make(chan *burst, maxParcels), map[string]*receiver{}
 	g.inbox.completed, g.inbox.patience, g.inbox.bursts = make(chan struct{}), g.cfg.Timeout, &g.bursts
-	g.bursts.repairs = make(chan repair, maxParcels)
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(g.links.listener.Addr().(*net.TCPAddr).AddrPort()))
+	g.bursts.urgent, g.bursts.repairs = make(chan *burst, maxParcels), make(chan repair, maxParcels)
+	socket, err := udp.Listen(net.UDPAddrFromAddrPort(g.links.listener.Addr().(*net.TCPAddr).AddrPort()))
 	if err != nil {
 		g.cfg.Log.Warn("cannot listen for the other members' datagrams, so blocks go by TCP, which adds lag", "error", err)
 		return
@@ -264,12 +268,12 @@ func (g *Group) startBursts() {
 	_ = socket.SetReadBuffer(maxEntryBytes) // with less, more bursts fail
 	g.bursts.socket = socket
 	g.inbox.key.Store(newInboxKey())
-	var from net.Conn = socket
+	from := readerOf(socket)
 	if g.cfg.wrapInbox != nil {
 		from = g.cfg.wrapInbox(from)
 	}
 	g.running.Go(g.bursts.send)
-	g.running.Go(func() { g.inbox.receive(from) })
+	g.running.Go(func() { g.inbox.receive(g.ctx, from) })
 }
 
 func (g *Group) closeAtStop(c io.Closer) {

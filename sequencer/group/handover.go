@@ -35,7 +35,7 @@ func wordOf(m *raft.AppendEntriesRequest) *[]byte {
 }
 
 // PassLead implements journal.Log. It chooses the next member, in the order of their keys, that has caught up,
-// and prefers those that could build.
+// and prefers those that could build and are near to a majority.
 func (g *Group) PassLead(ctx context.Context) error {
 	if g.raft.State() != raft.Leader {
 		return nil
@@ -52,9 +52,13 @@ func (g *Group) passLead(ctx context.Context, name string, building bool) error 
 		i := voters.index(name)
 		if i < 0 {
 			return fmt.Errorf("%s is not a voting member", name)
-		} else if i == own {
+		}
+		term := g.raft.CurrentTerm()
+		if i == own {
+			g.nearest.choose(choice{g.self.ID(), term})
 			return nil
 		}
+		g.nearest.choose(choice{voters[i].Member.ID(), term + 1})
 		heirs = voters[i : i+1]
 	} else {
 		heirs = g.fitness.fitFirst(heirs)

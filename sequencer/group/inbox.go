@@ -2,9 +2,10 @@ package group
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"io"
 	"math/big"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,13 +35,10 @@ func appendBounded[T any](list []T, last T) []T {
 	return append(slices.Delete(list, 0, max(len(list)+1-maxParcels, 0)), last)
 }
 
-// receive returns once the socket is closed.
-func (in *inbox) receive(socket net.Conn) {
-	for buffer := make([]byte, maxDatagram); ; {
-		n, err := socket.Read(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
+// receive returns once the member has stopped.
+func (in *inbox) receive(ctx context.Context, socket io.Reader) {
+	for buffer := make([]byte, maxDatagram); ctx.Err() == nil; {
+		n, _ := socket.Read(buffer) // an error is a loss, or the socket's end
 		in.open(buffer[:n])
 	}
 }

@@ -15,6 +15,7 @@ type metrics struct {
 	group   *Group
 	appends *prometheus.CounterVec
 	commits prometheus.Histogram
+	steps   *prometheus.HistogramVec
 }
 
 // Metrics is for the embedder to register. docs/signers.md lists them.
@@ -28,6 +29,17 @@ func newMetrics(g *Group) *metrics {
 			Name: metricPrefix + "commit_seconds", Help: "From proposing an entry until it is committed and in the journal.",
 			Buckets: prometheus.ExponentialBuckets(0.005, 2, 11),
 		}),
+		prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: metricPrefix + "step_seconds", Help: "The steps of a commit that this member takes, and the other member of each.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
+		}, []string{"step", "member"}),
+	}
+}
+
+// step observes one that has just ended. Member is an ID, or empty. m may be nil.
+func (m *metrics) step(name, member string, began time.Time) {
+	if m != nil {
+		m.steps.WithLabelValues(name, member).Observe(time.Since(began).Seconds())
 	}
 }
 
@@ -48,6 +60,7 @@ func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	m.appends.Collect(out)
 	m.commits.Collect(out)
+	m.steps.Collect(out)
 	gauge := func(name, help string, labels prometheus.Labels, value uint64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), prometheus.GaugeValue, float64(value))
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"math"
 	"math/big"
+	"net"
 	"slices"
 	"time"
 )
@@ -51,15 +52,20 @@ func (b *bursts) requestRepair(from string, id parcelID, held *big.Int) time.Dur
 	b.mu.Unlock()
 	a := arrival{index: requestIndex, length: 1, piece: append(id[:], held.Bytes()...)}
 	rand.Read(a.id[:])
-	_, _ = b.socket.WriteToUDPAddrPort(a.seal(nil, newSealer(key)), at) // as if it were lost
+	_, _ = b.socket.WriteTo(a.seal(nil, newSealer(key)), net.UDPAddrFromAddrPort(at)) // as if it were lost
 	return roundTrip + maxQueueing
 }
 
 func (b *bursts) resend(out *pacer, r repair) {
-	for p, i := r.parcel(), 0; i < p.pieces() && b.group.ctx.Err() == nil; i++ {
+	var missing []int
+	p := r.cut()
+	for i := range p.pieces() {
 		if r.held.Bit(i) == 0 {
-			out.write(r.burst, p, i, leastMbit)
+			missing = append(missing, i)
 		}
+	}
+	for run := range slices.Chunk(missing, runDatagrams) {
+		out.write(r.burst, p, run, leastMbit)
 	}
 	b.noteSent(r.burst)
 }

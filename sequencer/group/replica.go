@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -21,6 +22,7 @@ import (
 type replica struct {
 	journal *journal.Journal
 	stop    func(error)
+	metrics *metrics // may be nil
 	timer   writeTimer
 	applied atomic.Uint64 // the index in the log of the last entry that Apply has judged
 	// moved is that of the last which a leader can have proposed only once it had checked its journal against the network.
@@ -51,6 +53,7 @@ func (r *replica) Apply(log *raft.Log) any {
 		return fmt.Errorf("%w: it follows entry %d, and not the last, which is entry %d at block %s", journal.ErrRejected, e.After.Count, r.end.Count, r.end.Tip.Short())
 	}
 	defer r.timer.start()()
+	defer r.metrics.step("journal", "", time.Now())
 	r.end = e.End()
 	err = r.journal.Commit(e)
 	if errors.Is(err, journal.ErrRejected) {

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/raft"
@@ -38,9 +39,10 @@ var errChecksum = errors.New("it fails its checksum")
 // Raft carries on after some errors of its store, and panics at others. So no method that it calls
 // returns an error of the disk: it stops the member and ends the calling goroutine.
 type store struct {
-	fs   vfs.FS
-	dir  string
-	stop func(error)
+	fs      vfs.FS
+	dir     string
+	stop    func(error)
+	metrics *metrics // may be nil
 
 	writing sync.Mutex // is held for each change, and guards closed
 	closed  bool
@@ -314,6 +316,7 @@ func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log
 
 // StoreLogs implements raft.LogStore.
 func (s *store) StoreLogs(entries []*raft.Log) error {
+	defer s.metrics.step("save", "", time.Now())
 	return s.change(func() error {
 		for _, e := range entries {
 			if _, last := s.span(); last != 0 && e.Index != last+1 {

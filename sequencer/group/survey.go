@@ -39,6 +39,11 @@ type report struct {
 	Waiting   string // why it does not vote
 	Unfit     string // why it could not build
 
+	// See nearest.
+	Reach   time.Duration `json:",omitzero"`
+	Resting bool          `json:",omitzero"`
+	Chosen  choice        `json:",omitzero"`
+
 	Format int `json:",omitzero"` // of its log
 	Knows  int `json:",omitzero"` // the latest format that its program reads
 
@@ -109,6 +114,8 @@ func (g *Group) report() report {
 	if key := g.inbox.key.Load(); key != nil {
 		r.BurstKey = key.secret
 	}
+	r.Reach, r.Chosen = g.nearest.reach(r.Roster)
+	r.Resting = g.fitness.sincePassed() < restTime
 	r.Standing, r.Unfit = g.standing()
 	if err := cmp.Or(g.checkDisk(), g.lag.check(r.Entries)); err != nil {
 		r.Unfit = "it cannot build: " + err.Error()
@@ -174,6 +181,7 @@ func (g *Group) survey(ctx context.Context) answers {
 			got, err := g.call(ctx, s.Member, request{Op: opReport})
 			if ctx.Err() == nil && members.index(s.Member.String()) >= 0 && s.Member.ID() != g.self.ID() {
 				g.bursts.learn(s.Member, got, time.Since(began))
+				g.nearest.note(s.Member, got.trip)
 				g.fitness.learn(s.Member, answer{got.Report, err}, began)
 			}
 			if got.Introduction != nil {
@@ -225,6 +233,7 @@ func (g *Group) watch() {
 		}
 		heard := g.survey(g.ctx)
 		g.lowerBound(heard)
+		g.returnLead(heard)
 		for _, s := range g.ownRoster() {
 			id := s.Member.ID()
 			theirs, ok := heard.from(s.Member)

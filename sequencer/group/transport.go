@@ -134,8 +134,11 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 		if t.answerAtOnce(rpc, m) {
 			return nil
 		}
+		came := time.Now()
 		if err := g.inbox.restore(m); err != nil {
 			return err
+		} else if len(m.Entries) > 0 {
+			g.metrics.step("receive", string(m.ID), came)
 		}
 		for _, e := range m.Entries {
 			if e.Type != raft.LogCommand {
@@ -244,7 +247,9 @@ func (p pipeline) watchAnswers(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
 		case answer := <-p.AppendPipeline.Consumer():
-			p.group.bursts.answered(p.to, answer.Error())
+			if p.group.bursts.answered(p.to, answer.Error()); len(answer.Request().Entries) > 0 {
+				p.group.metrics.step("answer", string(p.to), answer.Start())
+			}
 			select {
 			case p.answers <- answer:
 			case <-ctx.Done():

@@ -16,6 +16,8 @@ type Socket interface {
 	ReadBatch(messages []ipv4.Message, flags int) (int, error)
 	// Poll is ReadBatch for the packets that have come already.
 	Poll(messages []ipv4.Message) (int, error)
+	// Offer sends a run of equal datagrams. It reports false if it had room for none of them; any other failure is a loss.
+	Offer(datagrams []byte, each int, to *net.UDPAddr) bool
 }
 
 // Listen opens a socket.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/net/ipv4"
@@ -29,4 +30,11 @@ func (s plainUDP) Poll(messages []ipv4.Message) (int, error) {
 		return 0, nil
 	}
 	return max(n, 0), err
+}
+
+func (s plainUDP) Offer(datagrams []byte, each int, to *net.UDPAddr) bool {
+	for one := range slices.Chunk(datagrams, each) {
+		_, _ = s.WriteTo(one, to)
+	}
+	return true
 }
