@@ -1,6 +1,6 @@
 # The nearest leader
 
-With [segments sent ahead](sending-ahead.md), a near leader's commit is hidden behind the relay. A far leader's is not: its header needs a round trip and then a flight to the nodes. So the lead must not stay with a far member.
+With segments sent ahead, a near leader's commit is hidden behind the relay. A far leader's is not: its header needs a round trip and then a flight to the nodes. So the lead must not stay with a far member.
 
 ## The rule
 

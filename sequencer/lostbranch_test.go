@@ -223,3 +223,38 @@ func TestARestoredGroupThatOverrulesADisownedBlockStillLooksForLostOnes(t *testi
 		g.wantToCarryOn(lost, nil)
 	})
 }
+
+func TestAGroupThatCarriedOnFromBlocksWhoseOnlyNodeIsLostCanGiveThemUp(t *testing.T) {
+	testmark.Slow(t)
+	for built := range 2 {
+		withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
+			tip := a.seal(2)
+			g.wantNodesAt(tip)
+			lost := g.branchFrom(tip, 3)
+			a.hear(lost)
+			g.restart()
+			for b.leads(); !a.leads(); g.elect(a) {
+				c.leads()
+			}
+			a.seal(2 * built)
+			carriedOnFrom := last(lost).Header
+			g.elect(b)
+			if a.leads(); g.tryToOverrule(b, carriedOnFrom) == nil {
+				g.Fatal("it has given up a block that a member's node has")
+			}
+			a.node.down.Store(true)
+			if made := confirms(20*time.Second, g.members...); made > 0 {
+				g.Fatalf("%d blocks were confirmed", made)
+			}
+			g.wantError(c.obstacle(), "overrule "+carriedOnFrom.Hash().String())
+			g.overrule(b, carriedOnFrom)
+			if next := b.seal(1); next.ParentRef() != tip.Ref() {
+				g.Error("it has built on block", next.ParentRef())
+			}
+			a.node.set(func() { a.node.blocks = newTreeNode().blocks })
+			a.node.down.Store(false)
+			g.elect(a)
+			g.wantNodesAt(a.seal(1))
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ func (c *Conflict) Error() string {
 
 func (c *Conflict) Unwrap() error { return c.Reason }
 
-// Overrule ends a Conflict, by one entry in the journal. It gives up an invalid block and its descendants, unless one
+// Overrule ends a Conflict, by one entry in the journal. It gives up a block and its descendants, if it is invalid or no node of the signers has it, unless one
 // is settled; a lone signer must then call Lead, or be opened again. Or it has the next block outweigh another
 // signer's header, if that adds at most 2^32. Or, given the hash of a rules record that its node has, it forces that.
 // It takes nothing else, and does nothing for one that it has taken before.
@@ -64,6 +65,9 @@ func (c commands) overrule(ctx context.Context, block chain.Hash) error {
 			return c.giveUp(ctx, now, invalid)
 		}
 	}
+	if stop, ok := errors.AsType[*Conflict](c.publisher.failure()); ok && stop.Block.Hash == block && errors.As(stop, new(missingBlock)) {
+		return c.giveUpMissing(ctx, stop.Block)
+	}
 	status, err := c.cfg.Node.Status(ctx)
 	if err != nil {
 		return refusal("overruling", block, err)
@@ -92,8 +96,25 @@ func (c commands) giveUp(ctx context.Context, now journal.State, invalid *chain.
 	if err != nil {
 		return refusal("overruling", invalid.Ref(), err)
 	}
-	c.cfg.Log.Warn("giving up an invalid block and its descendants, at the operator's word", "block", invalid.Ref())
-	if err := c.append(journal.Entry{MoveTo: parent, Invalid: invalid})(); err != nil {
+	return c.leave(invalid, parent)
+}
+
+// giveUpMissing goes back to where the journal was before it carried on from a block that no member's node has any longer.
+func (c commands) giveUpMissing(ctx context.Context, block chain.Ref) error {
+	missing, before := c.journal.Header(block), c.journal.Before(block)
+	others, _ := c.log.Others()
+	if missing == nil || before == nil || slices.ContainsFunc(others, func(s journal.Standing) bool { return s.Handed.Height >= block.Height }) {
+		return refusal("overruling", block, errors.New("another member's node has it; connect the members' nodes to each other"))
+	} else if kept, err := c.descends(ctx, before.Ref(), c.next.Settled); !kept {
+		return refusal("overruling", block, cmp.Or(err, fmt.Errorf("block %s is settled", c.next.Settled)))
+	}
+	return c.leave(missing, before)
+}
+
+// leave commits an entry that gives up a block and its descendants, and moves to another.
+func (c commands) leave(given, to *chain.Header) error {
+	c.cfg.Log.Warn("giving up a block and its descendants, at the operator's word", "block", given.Ref())
+	if err := c.append(journal.Entry{MoveTo: to, Invalid: given})(); err != nil {
 		return err
 	}
 	c.reign.Store(nil) // its head is on the branch that it has given up

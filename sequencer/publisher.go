@@ -53,8 +53,9 @@ type publisher struct {
 
 // delivery is the outcome of handing over the journal up to some entry.
 type delivery struct {
-	count uint64 // as in journal.Position
-	err   error
+	count  uint64    // as in journal.Position
+	handed chain.Ref // zero unless it has succeeded
+	err    error
 }
 
 func (p *publisher) run(ctx context.Context) {
@@ -110,7 +111,7 @@ func (p *publisher) publish(ctx context.Context, check bool, checked journal.Pos
 	if errors.Is(d.err, chain.ErrInvalid) || (d.err == nil && check) {
 		d = p.deliver(ctx, now, current, true)
 	}
-	d.count = now.End.Count
+	d.count, d.handed = now.End.Count, p.handed
 	p.report(d)
 	return d.err
 }

@@ -128,6 +128,11 @@ func keepsUp(status api.Status, head *chain.Header) bool {
 	return status.Best.Weight > 0 && status.Best.Beats(api.TipOf(head))
 }
 
+// missingBlock is the reason for a Conflict at a block that the signers have carried on from, and that only some node had.
+type missingBlock struct{ error }
+
+func (m missingBlock) Unwrap() error { return m.error }
+
 // pathFromNode lists the journal's blocks that lead from the chain of the node's head to
 // a tip, lowest first. It fails with errRuledOut if they fork from it below finality.
 func (s *Sequencer) pathFromNode(ctx context.Context, status api.Status, tip *chain.Header) ([]journal.Signed, error) {
@@ -147,8 +152,11 @@ func (s *Sequencer) pathFromNode(ctx context.Context, status api.Status, tip *ch
 		}
 		e, ok := s.journal.Find(want)
 		if !ok {
-			return nil, fmt.Errorf("%w: block %s was signed, but the node is at block %s and lacks block %s or has rejected it",
-				ErrNodeBehind, tip.Ref(), status.Head, want)
+			err := fmt.Errorf("%w: block %s was signed, but the node is at block %s and lacks block %s or has rejected it", ErrNodeBehind, tip.Ref(), status.Head, want)
+			if s.journal.Header(want) != nil && s.journal.Before(want) != nil {
+				err = &Conflict{want, missingBlock{err}}
+			}
+			return nil, err
 		}
 		path, want = append(path, e), e.ParentRef()
 	}

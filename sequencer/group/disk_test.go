@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -88,6 +89,44 @@ func TestAMemberStopsOnceItFindsAPayloadInItsJournalDamaged(t *testing.T) {
 	c.refused(m.running.Swap(nil).Close(), rebuildAdvice)
 	c.restartOn(m, vfs.NewCrashableMem())
 	c.settle()
+}
+
+func TestCloseReturnsThoughAWriteFailsMeanwhile(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	for round := range 12 {
+		m := c.machines[round%3]
+		var stalls atomic.Bool
+		stalled, disk := make(chan struct{}, 1), m.backup()
+		c.restartOn(m, onWrite(disk, func(errorfs.Op) error {
+			if g := m.group(); stalls.Load() && g != nil {
+				select {
+				case stalled <- struct{}{}:
+				default:
+				}
+				<-g.Done()
+				return syscall.EIO
+			}
+			return nil
+		}))
+		c.commit(1)
+		c.settle()
+		if round%2 == 0 {
+			c.eventually("it leads", func() bool { return m.group().Handover(t.Context(), m.Address) == nil && m.leads() })
+		}
+		leader, _ := c.roles()
+		stalls.Store(true)
+		e := c.nextEntry(leader.group())
+		outcome := leader.group().Append(e)
+		var closed atomic.Bool
+		c.eventually("a write is under way", func() bool { return len(stalled) > 0 || len(outcome) > 0 })
+		go func() { closed.Store(m.group().Close() == nil) }()
+		c.eventually("Close returns", closed.Load)
+		_ = c.record(e, outcome)
+		c.restartOn(m, disk)
+		c.commit(1)
+		c.settle()
+	}
 }
 
 // delayed calls wait before each sync of a disk.
