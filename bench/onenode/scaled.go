@@ -8,10 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/sysmem"
+	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -25,8 +27,9 @@ const (
 // scaledCommand has the node's own rule choose a budget for a full-size state on a full-size machine. The state's
 // share of that, and the page cache, then shrink as the state has. The other shares do not depend on the state, and stay.
 type scaledCommand struct {
-	StateGB   float64 `name:"state-gb" default:"300" help:"The keys and values that the state stands for."`
-	MachineGB float64 `name:"machine-gb" default:"16" help:"The memory of the machine that would hold them."`
+	StateGB   float64       `name:"state-gb" default:"300" help:"The keys and values that the state stands for. Zero leaves the state and the machine as they are."`
+	MachineGB float64       `name:"machine-gb" default:"16" help:"The memory of the machine that would hold them."`
+	Fsync     time.Duration `help:"Added to every fsync."`
 
 	Node struct {
 		Genesis, Datadir, Listen string
@@ -41,10 +44,17 @@ type scaledCommand struct {
 
 func (c *scaledCommand) Run() error {
 	f := &c.Node
+	var world seams.Seams
+	if c.StateGB > 0 {
+		world.Memory, world.State = c.readMemory, c.scaleState
+	}
+	if c.Fsync > 0 {
+		world.FS, _ = faultfs.New(faultfs.Options{SyncDelay: c.Fsync}) // only a Root can fail
+	}
 	cfg := seams.With(node.Config{
 		DataDir: f.Datadir, Listen: f.Listen, RPC: f.RPC, AllowNet: f.AllowNet, Bootstrap: f.Bootstrap, AdminSocket: filepath.Join(f.Datadir, "admin.sock"),
 		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})),
-	}, seams.Seams{Memory: c.readMemory, State: c.scaleState})
+	}, world)
 	genesis, err := os.ReadFile(f.Genesis)
 	if err == nil {
 		err = json.Unmarshal(genesis, &cfg.Genesis)
