@@ -16,12 +16,38 @@ The disk is no longer asked whether it is current. It only keeps a [record](../d
 | The release: log, tail, stamp | 3, beside the root check | It named only the best saved block. If that was invalid, the head was unknown |
 | After the root check | 1 beside it, and 2 after it | Exact. Not built: it adds two fsyncs to every block's lag, and holds up the next commit |
 | Two copies that take turns | 2, beside it | Not built: the loss of one copy and the log would take a block back |
-| **Both copies in the block's own commit, naming the last head and the pending block** | 3, beside it | Chosen. The head moves only to a block that the record covers, which at the tip it already does |
+| **Both copies in the block's own commit, naming the last head and the pending block** | 3, beside it, and [later 1](#one-fsyncs-wait) | Chosen. The head moves only to a block that the record covers, which at the tip it already does |
 
 `BenchmarkCommitOfABlock` commits one tiny block on ext4. Five alternating runs of 2,000 commits, on a virtual machine that was badly overloaded:
 the release took 5.6, 5.7, 3.7, 3.8 and 3.6 ms, and the record 6.8, 4.4, 3.9, 3.9 and 4.0 ms. The medians differ by 0.25 ms, which is well within the spread.
 
 The price of a pending block is small. If it is invalid, the power is cut before its verdict, and the log is lost as well, a stale start waits for a block that nobody has. A proof or `tessel db unwind` ends that.
+
+## One fsync's wait
+
+The log and the two copies were synced in a row, so on a disk whose fsync takes 5 ms a block waited 15. The order served two ends. No copy was overwritten before the other was durable, and the record never said more than the log.
+
+| Option | Waits | |
+|---|---|---|
+| The log, and then both copies at once | 2 | Kept for every commit that no head waits for |
+| The log alone, and the copies just after the answer | 1 | Not built. A power cut and the loss of `blocks/` would take an answer back |
+| The record when the header is first seen | 1 | Not built. It has the chosen way's doubt for a whole download, and costs two more fsyncs |
+| **All three at once** | 1 | Chosen |
+
+The argument has four steps.
+
+1. **Either copy is enough at any moment.** Each has two slots, and the one with the last durable record is never written. A slot that is torn has sectors of two sequence numbers, and is passed over. A sector that fails its checksum discredits the whole copy, as it may have been the newer slot's.
+2. **The record never says less than was answered.** The commit returns only once all three are durable, as before.
+3. **It may say more, but only what is true by itself.** Only the mark and the certificate may change in such a commit (`mayOverlap`). Both are signed. A halt, a verdict or a setting rests on the log, so its commit takes two waits.
+   The certificate that was replaced may not have been compared yet, so a start that finds the record ahead lists it as overtaken.
+4. **A power cut is not taken for damage.** The record has the end of the last commit, which must be there, and the end of its own, which may not. When the commit has returned, the same record goes into the other slots, with no fsync. Two slots with one number thus prove that the log was durable.
+
+**What it costs.** One state of the disk now has two histories: a power cut during the commit, or one just after it followed by the loss of exactly that commit. No protocol of one round can tell them apart. The node acts for the worse of the two, and says so in a warning.
+
+- The mark binds. So with `--allow-stale-start`, on a chain that has stopped, a node waits for a block that it never answered at. Any peer that has it ends that, as does the signer's next start, a proof or `tessel db unwind`.
+- Such a loss is not counted as damage. After a kill it is, and so it is once the system has written the slots back, or the next commit has begun.
+
+`overlap_test.go` cuts the power before each write and fsync of a commit. It keeps none, all or half of what each file had unsynced, in every combination, and then also takes away a copy and `blocks/`.
 
 ## Details that mattered
 

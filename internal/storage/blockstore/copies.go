@@ -2,6 +2,7 @@ package blockstore
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,15 +12,18 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
-// A copy is overwritten in place, and a power cut may tear it between any two sectors. So each
-// sector has the sequence number and a checksum, which tells a torn copy from a damaged one.
+// A copy has two slots, which are overwritten in turn. A power cut may tear one between any two sectors.
+// So each sector has the sequence number and a checksum, which tells a torn slot from a damaged one.
+// Release 28fb20fa wrote copies of one slot.
 const (
-	copySectors     = 8
+	slotSectors     = 8
+	copySlotBytes   = slotSectors * sectorBytes
 	sequenceBytes   = 8
 	sectorDataBytes = sectorBytes - sequenceBytes - crc32.Size
 )
@@ -39,12 +43,14 @@ func beside(dir, suffix string) string { return filepath.Clean(dir) + suffix }
 
 // copies keeps a few kilobytes twice.
 //
-// Invariants: a copy is overwritten only while the other is durable and at least as new.
-// Once save has returned, both are durable. No sequence number on disk is used again.
+// Invariants: a slot is overwritten only while the other slot of its file is durable and at least as new, so
+// the copies may be written at once. Once save has returned, both are durable. No sequence number on disk
+// is used for other data. Both slots of a file have one number only once all of that save was durable.
 type copies struct {
 	fs       vfs.FS
 	genesis  chain.Hash
-	files    [2]*copyFile // in the order of writing, so the newer is last
+	parallel bool         // see Options.ParallelSyncs
+	files    [2]*copyFile // after load, the newer is last
 	sequence uint64       // the highest in use
 	report   func(damage error)
 }
@@ -53,32 +59,38 @@ type copies struct {
 type copyFile struct {
 	path string
 	file vfs.File // nil until it is first written
+	next int      // where the slot begins that is written next
 
-	// What load has found. The sequence is zero unless the copy was whole.
+	// What load has found. The sequence is zero unless a slot was whole, and none damaged.
 	sequence         uint64
+	finished         bool // both slots have that sequence
 	missing, damaged bool
 	foreign          bool // it is whole, but of another chain or format, which counts as damage
 }
 
 func newCopies(o Options) copies {
 	paths := RecordPaths(o.Dir)
-	return copies{fs: o.FS, genesis: o.Genesis, files: [2]*copyFile{{path: paths[0]}, {path: paths[1]}}}
+	return copies{fs: o.FS, genesis: o.Genesis, parallel: o.ParallelSyncs, files: [2]*copyFile{{path: paths[0]}, {path: paths[1]}}}
 }
+
+// A copy that is cut down to its first slot does not pass for one of the earlier format.
+const recordFormat, oneSlotFormat = "tessel-head-record 2", "tessel-head-record 1"
 
 // firstLine begins what a copy holds.
 func (c *copies) firstLine() []byte {
-	return fmt.Appendf(nil, "tessel-head-record 1 chain %s\n", c.genesis)
+	return fmt.Appendf(nil, "%s chain %s\n", recordFormat, c.genesis)
 }
 
-func (c *copies) encode(data []byte) (file []byte) {
-	padded := make([]byte, copySectors*sectorDataBytes)
+// encode makes the slot that begins at an offset.
+func (c *copies) encode(data []byte, offset int) (slot []byte) {
+	padded := make([]byte, slotSectors*sectorDataBytes)
 	copy(padded, data)
 	for part := range slices.Chunk(padded, sectorDataBytes) {
-		start := len(file)
-		file = append(binary.BigEndian.AppendUint64(file, c.sequence), part...)
-		file = binary.BigEndian.AppendUint32(file, checksum(file[start:])^uint32(start))
+		start := len(slot)
+		slot = append(binary.BigEndian.AppendUint64(slot, c.sequence), part...)
+		slot = binary.BigEndian.AppendUint32(slot, checksum(slot[start:])^uint32(offset+start))
 	}
-	return file
+	return slot
 }
 
 // load returns what the newest whole copy holds, or nil if there is none.
@@ -91,18 +103,47 @@ func (c *copies) load() ([]byte, error) {
 	return second, errors.Join(firstErr, secondErr)
 }
 
+// finished reports whether the save that load has returned is known to have ended.
+func (c *copies) finished() bool {
+	return c.files[1].finished || c.files[0].finished && c.files[0].sequence == c.files[1].sequence
+}
+
 func (c *copies) loadOne(f *copyFile) (data []byte, _ error) {
 	file, err := readFile(c.fs, f.path)
 	f.missing = errors.Is(err, fs.ErrNotExist)
 	if err != nil && !f.missing && !isUnreadable(err) {
 		return nil, err
 	}
-	if err != nil || len(file) != copySectors*sectorBytes {
+	if err != nil || len(file) != 2*copySlotBytes && (len(file) != copySlotBytes || !bytes.HasPrefix(file[sequenceBytes:], []byte(oneSlotFormat))) {
 		f.damaged = !f.missing
 		return nil, nil
 	}
-	sequence, torn := binary.BigEndian.Uint64(file), false
-	for start := 0; start < len(file); start += sectorBytes {
+	var newest uint64
+	finished := false
+	for offset := 0; offset < len(file); offset += copySlotBytes {
+		if sequence, held := c.decode(f, file, offset); sequence >= newest {
+			newest, data, finished = sequence, held, sequence == newest
+		}
+	}
+	if newest == 0 || f.damaged { // a damaged slot may have been the newer
+		return nil, nil
+	}
+	if len(file) == copySlotBytes {
+		data = bytes.Replace(data, []byte(oneSlotFormat), []byte(recordFormat), 1)
+	}
+	data, own := bytes.CutPrefix(data, c.firstLine())
+	if !own {
+		f.damaged, f.foreign = true, true
+		return nil, nil
+	}
+	f.sequence, f.finished = newest, finished
+	return bytes.TrimRight(data, "\x00"), nil
+}
+
+// decode reads the slot at an offset, and notes any damage. The sequence is zero if the slot is torn.
+func (c *copies) decode(f *copyFile, file []byte, offset int) (sequence uint64, data []byte) {
+	sequence = binary.BigEndian.Uint64(file[offset:])
+	for start := offset; start < offset+copySlotBytes; start += sectorBytes {
 		end := start + sectorBytes - crc32.Size
 		sector := file[start:end]
 		if checksum(sector)^uint32(start) != binary.BigEndian.Uint32(file[end:]) {
@@ -110,53 +151,78 @@ func (c *copies) loadOne(f *copyFile) (data []byte, _ error) {
 			continue
 		}
 		own := binary.BigEndian.Uint64(sector)
-		c.sequence, torn = max(c.sequence, own), torn || own != sequence
+		if c.sequence = max(c.sequence, own); own != sequence {
+			sequence = 0
+		}
 		data = append(data, sector[sequenceBytes:]...)
 	}
-	if torn || f.damaged {
-		return nil, nil
-	}
-	data, own := bytes.CutPrefix(data, c.firstLine())
-	if !own {
-		f.damaged, f.foreign = true, true
-		return nil, nil
-	}
-	f.sequence = sequence
-	return bytes.TrimRight(data, "\x00"), nil
+	return sequence, data
 }
 
 // save replaces what both copies hold. The data must not end in a zero.
-func (c *copies) save(data []byte) error {
+//
+// It also waits for the fsync of another file, unless that is nil. It then marks the copies as finished, with no fsync.
+// So only a power cut can leave it unknown whether that file was durable, and only until the system writes the mark back.
+func (c *copies) save(data []byte, syncOther func() error) error {
 	data = append(c.firstLine(), data...)
-	if len(data) > copySectors*sectorDataBytes {
+	if len(data) > slotSectors*sectorDataBytes {
 		return fmt.Errorf("%d bytes do not fit in %s", len(data), c.files[0].path)
 	}
 	c.sequence++
-	encoded := c.encode(data)
+	var syncs []func() error
 	for _, f := range c.files {
-		if err := c.write(f, encoded); err != nil {
+		if f.file == nil {
+			continue
+		}
+		if _, err := f.file.WriteAt(c.encode(data, f.next), int64(f.next)); err != nil {
 			return err
+		}
+		syncs = append(syncs, f.file.SyncData)
+	}
+	if syncOther != nil {
+		syncs = append(syncs, syncOther)
+	}
+	if err := c.await(syncs); err != nil {
+		return err
+	}
+	for _, f := range c.files {
+		if err := c.restoreIfLost(f, data); err != nil {
+			return err
+		}
+		if f.next ^= copySlotBytes; syncOther != nil {
+			if _, err := f.file.WriteAt(c.encode(data, f.next), int64(f.next)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// write returns once the copy is durable. An fsync also succeeds on a file that has been deleted or
-// replaced, so it then reads the file by its name, and makes a new one if that differs.
-func (c *copies) write(f *copyFile, data []byte) error {
+// await runs fsyncs, the last on this goroutine.
+func (c *copies) await(syncs []func() error) error {
+	if !c.parallel || len(syncs) == 0 {
+		return inOrder(syncs...)
+	}
+	var others errgroup.Group
+	for _, sync := range syncs[:len(syncs)-1] {
+		others.Go(sync)
+	}
+	err := syncs[len(syncs)-1]()
+	return cmp.Or(err, others.Wait())
+}
+
+// restoreIfLost makes a copy that was not open. An fsync also succeeds on a file that has been
+// deleted or replaced, so it reads any other by its name, and makes a new one if that differs.
+func (c *copies) restoreIfLost(f *copyFile, data []byte) error {
 	if f.file != nil {
-		if _, err := f.file.WriteAt(slices.Clone(data), 0); err != nil {
-			return err
-		}
-		if err := f.file.SyncData(); err != nil {
-			return err
-		}
-		if found, err := readFile(c.fs, f.path); err == nil && bytes.Equal(found, data) {
+		found, err := readFile(c.fs, f.path)
+		if err == nil && len(found) == 2*copySlotBytes && bytes.Equal(found[f.next:][:copySlotBytes], c.encode(data, f.next)) && c.isSound(found, f.next^copySlotBytes) {
 			return nil
 		}
 		c.report(fmt.Errorf("%s was deleted, replaced or made unreadable while in use, and is being written again: %w", f.path, ErrDamaged))
 	}
-	file, err := durable.Restore(c.fs, f.path, bytes.NewReader(data), int64(len(data)))
+	both := append(c.encode(data, 0), c.encode(data, copySlotBytes)...)
+	file, err := durable.Restore(c.fs, f.path, bytes.NewReader(both), int64(len(both)))
 	if err == nil {
 		f.close()
 		f.file = file
@@ -164,9 +230,15 @@ func (c *copies) write(f *copyFile, data []byte) error {
 	return err
 }
 
+func (c *copies) isSound(file []byte, offset int) bool {
+	var found copyFile
+	c.decode(&found, file, offset)
+	return !found.damaged
+}
+
 func (f *copyFile) close() {
 	if f.file != nil {
-		f.file.Close() // already synced
+		f.file.Close() // all that matters in it has been synced
 	}
 }
 

@@ -86,7 +86,7 @@ func TestAfterAnyPowerCutEitherCopyAloneHasTheLastCommit(t *testing.T) {
 func TestATornCopyIsNoDamageButAFlippedOrOlderOneIs(t *testing.T) {
 	disks := disksAfterCommits(t, 4)
 	for _, path := range recordPaths {
-		for at := 0; at < copySectors*sectorBytes; at += sectorBytes {
+		for at := 0; at < 2*copySlotBytes; at += sectorBytes {
 			torn, flipped := without(t, disks[2]), without(t, disks[2])
 			copy(bytesOf(t, torn, path)[at:], bytesOf(t, disks[3], path)[at:at+sectorBytes])
 			wantRecorded(t, open(t, torn), 3, false)

@@ -284,7 +284,7 @@ func (l *logs) createSegment(s segment) (*appender, error) {
 	return &appender{logs: l, segment: s, file: f}, nil
 }
 
-// write makes records durable with one fsync, and fills in their places.
+// write appends records, and fills in their places.
 func (a *appender) write(records []record) error {
 	b := a.buffer[:0]
 	if a.size == 0 {
@@ -303,5 +303,7 @@ func (a *appender) write(records []record) error {
 		}
 	}
 	a.buffer = b
-	return a.file.SyncData()
+	return nil
 }
+
+func (a *appender) sync() error { return a.file.SyncData() }

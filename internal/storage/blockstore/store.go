@@ -3,7 +3,7 @@
 // does not know which chain is canonical, so a reorg changes nothing in it.
 //
 // Everything is appended, in arrival order and with checksums, to one log. A
-// batch costs one fsync of that and two of the head record, and each byte is written once. An index by height is
+// batch costs one fsync of that and two of the head record, which at the tip run at once. Each byte is written once. An index by height is
 // written now and then, and whatever came after is found again by replaying the
 // end of the log. Pruning deletes whole files, having first moved out the little
 // that is still needed.
@@ -61,6 +61,9 @@ type Options struct {
 	Genesis      chain.Hash // of block 0: a store refuses to open for another chain
 	Log          *slog.Logger
 	SegmentBytes int // default 64 MiB
+	// ParallelSyncs waits for a commit's fsyncs at once: 6 ms for a block and not 17, if each takes 5. The writes are the same.
+	// It is off because a simulated disk must see one order of calls. Turn it on for a real one. See journal/head-record.md.
+	ParallelSyncs bool
 	// Stopping, once closed, has reads that need a long scan fail with context.Canceled.
 	Stopping <-chan struct{}
 	// Locked, if set, is called once Open has the lock and before it reads anything. An error is Open's.
@@ -224,6 +227,9 @@ func (s *Store) Commit(b *Batch) error {
 			next := *b.Progress
 			next.Recorded, progress = s.copies.sequence, &next
 		}
+		if mayOverlap(s.Progress(), progress) {
+			return s.appendBesideRecord(records, progress)
+		}
 		return inOrder(func() error { return s.append(records, progress) }, s.writeRecord)
 	})
 }
@@ -271,7 +277,11 @@ func (s *Store) write(f func() error) error {
 }
 
 // append writes one batch to the active segment.
-func (s *Store) append(records []record, progress *Progress) (err error) {
+func (s *Store) append(records []record, progress *Progress) error {
+	return s.appendWith(records, progress, (*appender).sync)
+}
+
+func (s *Store) appendWith(records []record, progress *Progress, sync func(*appender) error) (err error) {
 	commit := record{kind: kindCommit}
 	if progress != nil {
 		if commit.data, err = json.Marshal(progress); err != nil {
@@ -279,7 +289,7 @@ func (s *Store) append(records []record, progress *Progress) (err error) {
 		}
 	}
 	records = append(records, commit)
-	if err := s.writeTo(s.active, records); err != nil {
+	if err := s.writeTo(s.active, records, sync); err != nil {
 		return err
 	}
 	s.tally.add(records)
@@ -291,10 +301,13 @@ func (s *Store) append(records []record, progress *Progress) (err error) {
 
 // writeTo makes records durable in a segment, where a restart will find them. An fsync
 // also succeeds on a file that has been deleted or replaced, so the name is checked after it.
-func (s *Store) writeTo(a *appender, records []record) error {
+func (s *Store) writeTo(a *appender, records []record, sync func(*appender) error) error {
 	before := a.size
 	for range writeTries {
 		if err := a.write(records); err != nil {
+			return err
+		}
+		if err := sync(a); err != nil {
 			return err
 		}
 		size, err := s.logs.size(a.segment)
