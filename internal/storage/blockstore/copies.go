@@ -44,8 +44,7 @@ func beside(dir, suffix string) string { return filepath.Clean(dir) + suffix }
 // copies keeps a few kilobytes twice.
 //
 // Invariants: a slot is overwritten only while the other slot of its file is durable and at least as new, so
-// the copies may be written at once. Once save has returned, both are durable. No sequence number on disk
-// is used for other data. Both slots of a file have one number only once all of that save was durable.
+// the copies may be written at once. Once save has returned, both are durable. No sequence number on disk is used again.
 type copies struct {
 	fs       vfs.FS
 	genesis  chain.Hash
@@ -63,7 +62,6 @@ type copyFile struct {
 
 	// What load has found. The sequence is zero unless a slot was whole, and none damaged.
 	sequence         uint64
-	finished         bool // both slots have that sequence
 	missing, damaged bool
 	foreign          bool // it is whole, but of another chain or format, which counts as damage
 }
@@ -103,11 +101,6 @@ func (c *copies) load() ([]byte, error) {
 	return second, errors.Join(firstErr, secondErr)
 }
 
-// finished reports whether the save that load has returned is known to have ended.
-func (c *copies) finished() bool {
-	return c.files[1].finished || c.files[0].finished && c.files[0].sequence == c.files[1].sequence
-}
-
 func (c *copies) loadOne(f *copyFile) (data []byte, _ error) {
 	file, err := readFile(c.fs, f.path)
 	f.missing = errors.Is(err, fs.ErrNotExist)
@@ -119,10 +112,9 @@ func (c *copies) loadOne(f *copyFile) (data []byte, _ error) {
 		return nil, nil
 	}
 	var newest uint64
-	finished := false
 	for offset := 0; offset < len(file); offset += copySlotBytes {
-		if sequence, held := c.decode(f, file, offset); sequence >= newest {
-			newest, data, finished = sequence, held, sequence == newest
+		if sequence, held := c.decode(f, file, offset); sequence > newest {
+			newest, data = sequence, held
 		}
 	}
 	if newest == 0 || f.damaged { // a damaged slot may have been the newer
@@ -136,7 +128,7 @@ func (c *copies) loadOne(f *copyFile) (data []byte, _ error) {
 		f.damaged, f.foreign = true, true
 		return nil, nil
 	}
-	f.sequence, f.finished = newest, finished
+	f.sequence = newest
 	return bytes.TrimRight(data, "\x00"), nil
 }
 
@@ -160,10 +152,7 @@ func (c *copies) decode(f *copyFile, file []byte, offset int) (sequence uint64, 
 }
 
 // save replaces what both copies hold. The data must not end in a zero.
-//
-// It also waits for the fsync of another file, unless that is nil. It then marks the copies as finished, with no fsync.
-// So only a power cut can leave it unknown whether that file was durable, and only until the system writes the mark back.
-func (c *copies) save(data []byte, syncOther func() error) error {
+func (c *copies) save(data []byte) error {
 	data = append(c.firstLine(), data...)
 	if len(data) > slotSectors*sectorDataBytes {
 		return fmt.Errorf("%d bytes do not fit in %s", len(data), c.files[0].path)
@@ -179,9 +168,6 @@ func (c *copies) save(data []byte, syncOther func() error) error {
 		}
 		syncs = append(syncs, f.file.SyncData)
 	}
-	if syncOther != nil {
-		syncs = append(syncs, syncOther)
-	}
 	if err := c.await(syncs); err != nil {
 		return err
 	}
@@ -189,11 +175,7 @@ func (c *copies) save(data []byte, syncOther func() error) error {
 		if err := c.restoreIfLost(f, data); err != nil {
 			return err
 		}
-		if f.next ^= copySlotBytes; syncOther != nil {
-			if _, err := f.file.WriteAt(c.encode(data, f.next), int64(f.next)); err != nil {
-				return err
-			}
-		}
+		f.next ^= copySlotBytes
 	}
 	return nil
 }

@@ -1,12 +1,10 @@
 package blockstore
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -17,15 +15,13 @@ import (
 // directory, in two copies, and so outlives the loss of that, or its return from a backup. It also has
 // the length of the active segment, whose truncation would otherwise look like a crash in mid-write.
 //
-// It is durable before a commit returns, so it never says less than was reported as saved. It is saved after the log's
-// fsync, or beside that if a block waits to become the head; see mayOverlap. If it is put back together with the
-// blocks, nothing can tell: that is an old disk, and is for the proof of freshness to deal with.
+// It is saved after each commit's own fsync and before the commit returns. So it never says more than
+// is durable, nor less than was reported as saved. If it is put back together with the blocks, nothing
+// can tell: that is an old disk, and is for the proof of freshness to deal with.
 type headRecord struct {
 	Salt    uint32  // of the store
 	Segment segment // where its last commit ended
 	Offset  uint32
-	// Reach, unless it is zero, is where a further commit ends, whose fsync ran beside this record's.
-	Reach uint32 `json:",omitempty"`
 
 	HighWater             HighWater
 	Certificate, Conflict []byte      `json:",omitempty"`
@@ -38,40 +34,17 @@ type headRecord struct {
 	sequence uint64 // of the copy that it was read from; zero if it was not
 }
 
-func (s *Store) saveRecord(r *headRecord, syncLog func() error) error {
+func (s *Store) saveRecord(r *headRecord) error {
 	data, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}
-	return s.copies.save(data, syncLog)
+	return s.copies.save(data)
 }
 
-// writeRecord is called after each commit that it does not overlap, and whenever there is a new active segment.
+// writeRecord is called after each commit, and whenever there is a new active segment.
 func (s *Store) writeRecord() error {
-	return s.saveRecord(s.Progress().record(s.logs.salt, place{segment: s.active.segment, offset: s.active.size}), nil)
-}
-
-// mayOverlap reports whether the record of a commit may be synced beside the log, so that the head waits for one fsync.
-// A power cut can then keep the record without the commit. That is safe for a mark or a certificate, which
-// are signed and bind by themselves, but not for what rests on the log, such as a halt. See journal/head-record.md.
-func mayOverlap(last Progress, next *Progress) bool {
-	if next == nil || len(next.HighWater.Pending) == 0 {
-		return false
-	}
-	last.HighWater, last.Certificate = next.HighWater, next.Certificate
-	return reflect.DeepEqual(last.record(0, place{}), next.record(0, place{}))
-}
-
-// appendBesideRecord is append and writeRecord, with one wait for the disk.
-func (s *Store) appendBesideRecord(records []record, progress *Progress) error {
-	r := progress.record(s.logs.salt, place{segment: s.active.segment, offset: s.active.size})
-	return s.appendWith(records, progress, func(a *appender) error {
-		if r.Reach != 0 { // the log was lost under the write, and is being written again
-			return a.sync()
-		}
-		r.Reach = a.size
-		return s.saveRecord(r, a.sync)
-	})
+	return s.saveRecord(s.Progress().record(s.logs.salt, place{segment: s.active.segment, offset: s.active.size}))
 }
 
 func (p Progress) record(salt uint32, end place) *headRecord {
@@ -93,11 +66,7 @@ func (s *Store) loadRecord() (*headRecord, error) {
 		return nil, err
 	}
 	r := &headRecord{sequence: s.copies.files[1].sequence}
-	err = json.Unmarshal(data, r)
-	if r.Reach != 0 && s.copies.finished() {
-		r.Offset, r.Reach = r.Reach, 0
-	}
-	return r, err
+	return r, json.Unmarshal(data, r)
 }
 
 // ownEnd is where a record says that the last commit to this store ended, or zero.
@@ -106,16 +75,6 @@ func (s *Store) ownEnd(r *headRecord) place {
 		return place{}
 	}
 	return place{segment: r.Segment, offset: r.Offset}
-}
-
-// isAhead reports whether a record, which may be nil, was saved beside a commit that the log lacks. A power cut in that commit
-// leaves this. So does one just after it, if the end of the log is then lost, and therefore the record still binds.
-func (s *Store) isAhead(r *headRecord, v survey) bool {
-	if s.ownEnd(r).segment == 0 || r.Reach == 0 {
-		return false
-	}
-	reach := place{segment: r.Segment, offset: r.Reach}
-	return !v.goesBeyond(reach) && v.sound.before(reach)
 }
 
 // survey is what a recovery has found of the log.
@@ -152,7 +111,7 @@ func (s *Store) reportLostLog(r *headRecord, v survey) (recordIsOlder bool) {
 		return false
 	}
 	s.report(fmt.Errorf("%s is missing, cut short or %w: the index lists %d bytes of it", s.logs.join(v.indexed.segment.name()), ErrDamaged, v.indexed.offset))
-	return end.segment == 0 || place{segment: end.segment, offset: r.Reach}.before(v.indexed)
+	return true
 }
 
 // reportCopies reports each copy that is not as a power cut may leave it. Recorded is Progress.Recorded of the log.
@@ -181,13 +140,6 @@ func (s *Store) reconcile(r *headRecord, v survey) (Progress, error) {
 		err := p.takeRecord(r, isBetter(r.HighWater, p.HighWater), true)
 		p.HighWater.Unknown = unknown || r.sequence < p.Recorded
 		return p, err
-	}
-	if s.isAhead(r, v) {
-		s.log.Warn("the last write before the stop is not whole, as after a power cut; its blocks are fetched again", "file", s.logs.join(r.Segment.name()))
-		// The commit would have listed a certificate that it replaced.
-		if c := p.Certificate; c != nil && c.Block.Height > p.Applied && !bytes.Equal(c.Encode(), r.Certificate) {
-			p.Overtaken = append(slices.Clip(p.Overtaken), c)
-		}
 	}
 	newer := r.sequence > p.Recorded // if they are equal, a crash came between the log's fsync and the record's
 	err := p.takeRecord(r, newer, newer)
@@ -254,9 +206,9 @@ func (s *Store) adoptRecord(r *headRecord, tail *releasedTail, v survey) (err er
 	s.copies.sequence = max(s.copies.sequence, p.Recorded)
 	switch {
 	case migrates:
-		err = s.saveRecord(p.record(tail.Salt, place{segment: tail.Segment, offset: tail.Offset}), nil)
+		err = s.saveRecord(p.record(tail.Salt, place{segment: tail.Segment, offset: tail.Offset}))
 	case r == nil || p.HighWater.Unknown:
-		err = s.saveRecord(p.record(s.logs.salt, s.ownEnd(r)), nil)
+		err = s.saveRecord(p.record(s.logs.salt, s.ownEnd(r)))
 	}
 	if err != nil {
 		return err

@@ -284,7 +284,7 @@ func (l *logs) createSegment(s segment) (*appender, error) {
 	return &appender{logs: l, segment: s, file: f}, nil
 }
 
-// write appends records, and fills in their places.
+// write makes records durable with one fsync, and fills in their places.
 func (a *appender) write(records []record) error {
 	b := a.buffer[:0]
 	if a.size == 0 {
@@ -303,7 +303,5 @@ func (a *appender) write(records []record) error {
 		}
 	}
 	a.buffer = b
-	return nil
+	return a.file.SyncData()
 }
-
-func (a *appender) sync() error { return a.file.SyncData() }

@@ -239,7 +239,7 @@ func (s *Store) appendKept(records []record) (err error) {
 		}
 	}
 	records = append(records, record{kind: kindCommit})
-	if err := s.writeTo(s.kept, records, (*appender).sync); err != nil {
+	if err := s.writeTo(s.kept, records); err != nil {
 		return err
 	}
 	pages := s.keptFiles[s.kept.segment].Pages

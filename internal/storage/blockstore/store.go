@@ -3,7 +3,7 @@
 // does not know which chain is canonical, so a reorg changes nothing in it.
 //
 // Everything is appended, in arrival order and with checksums, to one log. A
-// batch costs one fsync of that and two of the head record, which at the tip run at once. Each byte is written once. An index by height is
+// batch costs one fsync of that and then two of the head record, which run at once. Each byte is written once. An index by height is
 // written now and then, and whatever came after is found again by replaying the
 // end of the log. Pruning deletes whole files, having first moved out the little
 // that is still needed.
@@ -61,7 +61,7 @@ type Options struct {
 	Genesis      chain.Hash // of block 0: a store refuses to open for another chain
 	Log          *slog.Logger
 	SegmentBytes int // default 64 MiB
-	// ParallelSyncs waits for a commit's fsyncs at once: 6 ms for a block and not 17, if each takes 5. The writes are the same.
+	// ParallelSyncs syncs both copies of the head record at once, so that a block waits for two fsyncs and not three. The writes are the same.
 	// It is off because a simulated disk must see one order of calls. Turn it on for a real one. See journal/head-record.md.
 	ParallelSyncs bool
 	// Stopping, once closed, has reads that need a long scan fail with context.Canceled.
@@ -227,9 +227,6 @@ func (s *Store) Commit(b *Batch) error {
 			next := *b.Progress
 			next.Recorded, progress = s.copies.sequence, &next
 		}
-		if mayOverlap(s.Progress(), progress) {
-			return s.appendBesideRecord(records, progress)
-		}
 		return inOrder(func() error { return s.append(records, progress) }, s.writeRecord)
 	})
 }
@@ -277,11 +274,7 @@ func (s *Store) write(f func() error) error {
 }
 
 // append writes one batch to the active segment.
-func (s *Store) append(records []record, progress *Progress) error {
-	return s.appendWith(records, progress, (*appender).sync)
-}
-
-func (s *Store) appendWith(records []record, progress *Progress, sync func(*appender) error) (err error) {
+func (s *Store) append(records []record, progress *Progress) (err error) {
 	commit := record{kind: kindCommit}
 	if progress != nil {
 		if commit.data, err = json.Marshal(progress); err != nil {
@@ -289,7 +282,7 @@ func (s *Store) appendWith(records []record, progress *Progress, sync func(*appe
 		}
 	}
 	records = append(records, commit)
-	if err := s.writeTo(s.active, records, sync); err != nil {
+	if err := s.writeTo(s.active, records); err != nil {
 		return err
 	}
 	s.tally.add(records)
@@ -301,13 +294,10 @@ func (s *Store) appendWith(records []record, progress *Progress, sync func(*appe
 
 // writeTo makes records durable in a segment, where a restart will find them. An fsync
 // also succeeds on a file that has been deleted or replaced, so the name is checked after it.
-func (s *Store) writeTo(a *appender, records []record, sync func(*appender) error) error {
+func (s *Store) writeTo(a *appender, records []record) error {
 	before := a.size
 	for range writeTries {
 		if err := a.write(records); err != nil {
-			return err
-		}
-		if err := sync(a); err != nil {
 			return err
 		}
 		size, err := s.logs.size(a.segment)

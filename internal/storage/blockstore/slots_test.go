@@ -72,7 +72,7 @@ func everyCut(t *testing.T, disk *vfs.MemFS, paths ...string) []*vfs.MemFS {
 }
 
 func TestAPowerCutAtAnyStepOfABlocksCommitIsNoDamageAndEitherCopyAloneHasTheLastHead(t *testing.T) {
-	disk, saved, ahead := vfs.NewCrashableMem(), uint64(0), 0
+	disk, saved := vfs.NewCrashableMem(), uint64(0)
 	var s *Store
 	check := func() {
 		for _, cut := range everyCut(t, disk, s.logs.join(s.active.segment.name()), recordPaths[0], recordPaths[1]) {
@@ -82,13 +82,9 @@ func TestAPowerCutAtAnyStepOfABlocksCommitIsNoDamageAndEitherCopyAloneHasTheLast
 			}
 			again := open(t, cut)
 			wantMarked(t, again, saved, false)
-			p := again.Progress()
-			if held(t, again, tipBlock(saved)) != Whole {
-				t.Fatalf("block %d is lost", saved)
-			}
-			if p.Certificate.Block.Height > saved && held(t, again, tipBlock(saved+1)) != Whole {
-				if ahead++; len(p.Overtaken) != 1 || p.Overtaken[0].Block.Height != saved {
-					t.Fatalf("the certificate for block %d is forgotten: %v", saved, p.Overtaken)
+			for _, height := range []uint64{saved, again.Progress().HighWater.Pending[0].Height} {
+				if held(t, again, tipBlock(height)) != Whole {
+					t.Fatalf("after block %d was saved, it lacks block %d", saved, height)
 				}
 			}
 			wantMarked(t, open(t, without(t, cut)), saved, false) // and once more, after that recovery
@@ -103,57 +99,23 @@ func TestAPowerCutAtAnyStepOfABlocksCommitIsNoDamageAndEitherCopyAloneHasTheLast
 	for ; saved < 4; saved++ {
 		must(t, s.Commit(tipBatch(saved+1)))
 	}
-	if check(); ahead == 0 {
-		t.Error("no cut left the record ahead of the log")
-	}
+	check()
 }
 
-func TestTheLossOfABlocksCommitNeverLowersTheMarkAndIsDamageUnlessAPowerCutHidesIt(t *testing.T) {
+func TestTheLossOfTheLastCommitIsDamageAndDoesNotLowerTheMark(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s := open(t, disk)
-	var ends []uint32
-	for height := range uint64(3) {
-		must(t, s.Commit(tipBatch(height+1)))
-		ends = append(ends, s.active.size)
-	}
-	log := s.logs.join(s.active.segment.name())
-	for _, c := range []struct {
-		killed  bool
-		left    uint32
-		damaged bool
-	}{{true, ends[2] - 1, true}, {true, ends[1], true}, {false, ends[1] - 1, true}, {false, ends[1], false}} {
-		left := without(t, disk)
-		if c.killed {
-			left = asItIs(disk)
-		}
-		overwrite(t, left, log, bytesOf(t, left, log)[:c.left])
-		wantMarked(t, open(t, left), 3, c.damaged)
-	}
-}
-
-func TestAHaltIsNeverInTheRecordBeforeItIsInTheLog(t *testing.T) {
-	disk := vfs.NewCrashableMem()
-	var cuts []*vfs.MemFS
-	var s *Store
-	halting := false
-	s = open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if halting && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-			cuts = append(cuts, everyCut(t, disk, s.logs.join(s.active.segment.name()), recordPaths[0], recordPaths[1])...)
-		}
-		return nil
-	})))
 	must(t, s.Commit(tipBatch(1)))
-	b := tipBatch(2)
-	b.Progress.Finding, halting = Finding{Cause: InvalidBlock, Under: Terms{}.ID()}, true
-	must(t, s.Commit(b))
-	for i, cut := range cuts {
-		if found := open(t, cut).Progress().Finding; found.Cause != "" && found != b.Progress.Finding {
-			t.Errorf("cut %d: %+v", i, found)
-		}
+	log, before := s.logs.join(s.active.segment.name()), s.active.size
+	must(t, s.Commit(tipBatch(2)))
+	for _, size := range []uint32{before, s.active.size - 1} {
+		left := without(t, disk)
+		overwrite(t, left, log, bytesOf(t, left, log)[:size])
+		wantMarked(t, open(t, left), 2, true)
 	}
 }
 
-func TestABlockWaitsForOneFsyncAndAnyOtherCommitForTwo(t *testing.T) {
+func TestACommitWaitsForTwoOfItsThreeFsyncs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const fsync = 5 * time.Millisecond
 		var fsyncs atomic.Int32
@@ -165,11 +127,9 @@ func TestABlockWaitsForOneFsyncAndAnyOtherCommitForTwo(t *testing.T) {
 			return nil
 		}))})
 		must(t, err)
-		for b, want := range map[*Batch]time.Duration{tipBatch(1): fsync, {Puts: []Put{tipBlock(2)}}: 2 * fsync} {
-			start, before := time.Now(), fsyncs.Load()
-			if must(t, s.Commit(b)); time.Since(start) != want || fsyncs.Load() != before+3 {
-				t.Errorf("%d fsyncs took %s", fsyncs.Load()-before, time.Since(start))
-			}
+		start, before := time.Now(), fsyncs.Load()
+		if must(t, s.Commit(tipBatch(1))); time.Since(start) != 2*fsync || fsyncs.Load() != before+3 {
+			t.Errorf("%d fsyncs took %s", fsyncs.Load()-before, time.Since(start))
 		}
 	})
 }
