@@ -72,12 +72,12 @@ func (c *Config) pageCacheBytes(system int64) int64 {
 
 // fairShare is the largest budget that a reading allows, or zero if it says nothing. Of the machine and of each
 // cgroup, the node gets the same share of what is usable as it has of what is in use. So the budgets of any number
-// of nodes fit together, though none knows of the others. The first leastBytes count as in use, as the node takes those without asking.
-func fairShare(r sysmem.Reading, leastBytes int64) int64 {
+// of nodes fit together, though none knows of the others. At least claimedBytes count as in use.
+func fairShare(r sysmem.Reading, claimedBytes int64) int64 {
 	if r.Machine.Limit == 0 {
 		return 0
 	}
-	own, share := max(r.Own, leastBytes), int64(math.MaxInt64)
+	own, share := max(r.Own, claimedBytes), int64(math.MaxInt64)
 	for _, pool := range append(r.Groups, r.Machine) {
 		others := max(pool.Used-r.Own, 0)
 		share = min(share, int64(float64(usableBytes(pool.Limit))*float64(own)/float64(own+others)))
@@ -108,7 +108,9 @@ func (m *stateMemory) grant(d statedb.Demand) int64 {
 		return share
 	}
 	if time.Since(m.readAt) > readingTime || d.Held > m.heldThen+readingBytes {
-		m.allowed, m.readAt, m.heldThen = min(fairShare(m.cfg.readMemory(), budget), m.cfg.mostBytes), time.Now(), d.Held
+		// The other shares count whether or not they are used. Otherwise a small node would use less of its budget than a large one, and lose all to it.
+		claimed := budget + max(d.Held-share, 0)
+		m.allowed, m.readAt, m.heldThen = min(fairShare(m.cfg.readMemory(), claimed), m.cfg.mostBytes), time.Now(), d.Held
 	}
 	growth := max(min(d.Wanted-share, m.allowed-budget), 0)
 	// The heap's limit never falls, since the state takes some time to give memory back.
@@ -120,6 +122,8 @@ func (m *stateMemory) grant(d statedb.Demand) int64 {
 	return m.granted
 }
 
+func (m *stateMemory) besideTheState() int64 { return int64(m.cfg.MemoryBytes - m.cfg.stateBytes()) }
+
 // shortage is zero unless the state has less than it needs.
 func (m *stateMemory) shortage() monitor.Shortage {
 	m.mu.Lock()
@@ -129,13 +133,13 @@ func (m *stateMemory) shortage() monitor.Shortage {
 	}
 	budgetFor := func(state int64) int64 {
 		if m.cfg.mostBytes > 0 {
-			return int64(m.cfg.MemoryBytes-m.cfg.stateBytes()) + state
+			return m.besideTheState() + state
 		}
 		return leastBytesWith(func(bytes int64) bool { return int64((&Config{MemoryBytes: int(bytes)}).stateBytes()) >= state })
 	}
 	needed := budgetFor(m.demand.Needed)
 	return monitor.Shortage{
-		Budget: int64(m.cfg.MemoryBytes-m.cfg.stateBytes()) + m.granted, Needed: needed, Wanted: budgetFor(m.demand.Wanted),
+		Budget: m.besideTheState() + m.granted, Needed: needed, Wanted: budgetFor(m.demand.Wanted),
 		Machine: leastBytesWith(func(bytes int64) bool { return usableBytes(bytes) >= needed }), Fixed: m.cfg.mostBytes == 0,
 	}
 }

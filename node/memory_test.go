@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/tessel-network/tessel/internal/seams"
@@ -42,22 +43,28 @@ func TestTheDefaultBudgetFollowsTheStateWithinTheMachineAndItsCgroups(t *testing
 	}
 }
 
-func TestTheBudgetsOfNodesThatShareAMachineFitInItAtEveryMoment(t *testing.T) {
-	const limit, otherBytes = 64 * gib, 10 * gib
-	held := []int64{gib, gib, 2 * gib, 20 * gib}
-	for range 50 {
+func TestTheBudgetsOfNodesThatShareAMachineFitInItAtEveryMomentAndEvenOut(t *testing.T) {
+	const limit, otherBytes, besideTheState = 64 * gib, 10 * gib, 300 << 20
+	held := []int64{0, gib, 2 * gib, 20 * gib}
+	for range 1000 {
 		pool := sysmem.Pool{Limit: limit, Used: otherBytes}
-		for _, own := range held {
-			pool.Used += own
+		for _, state := range held {
+			pool.Used += state + besideTheState
 		}
 		sum := int64(otherBytes)
-		for i, own := range held {
-			budget := fairShare(sysmem.Reading{Own: own, Machine: pool}, gib)
-			sum, held[i] = sum+budget, max(budget/8*7, gib)
+		for i, state := range held {
+			m := growingMemory(func() sysmem.Reading { return sysmem.Reading{Own: state + besideTheState, Machine: pool} })
+			demand := demandOf(1000 * gib)
+			demand.Held = state
+			share := m.grant(demand)
+			sum, held[i] = sum+m.besideTheState()+share, share/8*7
 		}
-		if sum > usableBytes(limit) || sum < limit/2 {
+		if sum+int64(len(held))*marginBytes > limit || sum < limit/2 {
 			t.Fatalf("the budgets and the other programs come to %d MiB", sum>>20)
 		}
+	}
+	if slices.Max(held) > slices.Min(held)*11/10 {
+		t.Errorf("they end with %d", held)
 	}
 }
 
