@@ -19,14 +19,24 @@ Only the state's share grows. The others stay those of 1 GiB, since they are bou
 | What it holds and all that is free | Not built. A budget fills over minutes, so every node would count on the same free memory, and a burst of replay would claim it at once |
 | The same with half of what is free | Not built. A lone node would lose 13%, and three would still claim too much |
 | A file in which nodes list their claims | Not built. It does not reach across containers, or cover an execution client |
-| **The same share of what is usable as it has of what is in use** | Chosen. The shares sum to the whole at every moment, whatever the other programs are, and a lone node gets all |
+| **The same share of what is usable as it has of what is in use** | Chosen. The shares sum to the whole, whatever the other programs are, and a lone node gets all |
 
 The rule holds for the machine and for each cgroup above the process, and the least counts. A node uses most of its budget, so its share rises until the pool is nearly full. If another program grows, the share falls, and the state stores pages until it fits.
+
+It was tried with three processes in one real cgroup of 10 GiB (version 1), each with the node's rule and a stand-in for a state that wanted 14 GiB. They started together. Another program then took 3 GiB in 6 s, and later left.
+
+| A node counts as its own | The three held, MiB | With the other program |
+|---|---|---|
+| What is resident | 600, 6,000 and 600 | 700, 2,100 and 700 |
+| **The state's heap, and all its other shares** | 1,900, 2,600 and 2,900 | 1,400, 1,600 and 1,700 |
+
+Nothing was killed in either. I had guessed that any split would be stable. But a small node leaves more of its budget unused, so the largest took all. Counting the unused shares turns that round, and the nodes slowly even out.
+Their budgets can then exceed what is usable by those unused shares, which the spare memory covers. Version 2, and so `memory.high`, was tested only on copies of its files.
 
 ## What it does not cover
 
 - The first GiB is taken without asking, as before. A machine needs that for each node.
-- It is not fair between nodes. The one that grew first keeps its lead, though each that lacks memory says so.
+- A program that takes more than the spare memory within a second is quicker than the node. An idle chain gives no memory back.
 - A node that opens counts as holding 1 GiB, and replays its last checkpoint within that share before it asks again. Nodes that start together after a kill on a machine that has shrunk could take too much.
 - A replay from genesis gains from more memory than the tip does, and from a larger share for headers. That still takes `--memory`.
 - An embedded node grows only after `TuneRuntime`, as the rest of the process is not its own. A `GOMEMLIMIT` bounds the growth.

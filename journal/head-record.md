@@ -16,38 +16,45 @@ The disk is no longer asked whether it is current. It only keeps a [record](../d
 | The release: log, tail, stamp | 3, beside the root check | It named only the best saved block. If that was invalid, the head was unknown |
 | After the root check | 1 beside it, and 2 after it | Exact. Not built: it adds two fsyncs to every block's lag, and holds up the next commit |
 | Two copies that take turns | 2, beside it | Not built: the loss of one copy and the log would take a block back |
-| **Both copies in the block's own commit, naming the last head and the pending block** | 3, beside it, and [later 1](#one-fsyncs-wait) | Chosen. The head moves only to a block that the record covers, which at the tip it already does |
+| **Both copies in the block's own commit, naming the last head and the pending block** | 3, beside it, and [later 2](#fewer-waits) | Chosen. The head moves only to a block that the record covers, which at the tip it already does |
 
 `BenchmarkCommitOfABlock` commits one tiny block on ext4. Five alternating runs of 2,000 commits, on a virtual machine that was badly overloaded:
 the release took 5.6, 5.7, 3.7, 3.8 and 3.6 ms, and the record 6.8, 4.4, 3.9, 3.9 and 4.0 ms. The medians differ by 0.25 ms, which is well within the spread.
 
 The price of a pending block is small. If it is invalid, the power is cut before its verdict, and the log is lost as well, a stale start waits for a block that nobody has. A proof or `tessel db unwind` ends that.
 
-## One fsync's wait
+## Fewer waits
 
-The log and the two copies were synced in a row, so on a disk whose fsync takes 5 ms a block waited 15. The order served two ends. No copy was overwritten before the other was durable, and the record never said more than the log.
+The log and the two copies were synced in a row, so on a disk whose fsync takes 5 ms a block waited for 15. The aim was one wait, and 8 ms from the last byte to answerable. **That is missed:** a block waits for two.
 
-| Option | Waits | |
-|---|---|---|
-| The log, and then both copies at once | 2 | Kept for every commit that no head waits for |
-| The log alone, and the copies just after the answer | 1 | Not built. A power cut and the loss of `blocks/` would take an answer back |
-| The record when the header is first seen | 1 | Not built. It has the chosen way's doubt for a whole download, and costs two more fsyncs |
-| **All three at once** | 1 | Chosen |
+The order served two ends. No copy was overwritten before the other was durable, and the record never said more than the log. The first can be had another way, and the second cannot.
 
-The argument has four steps.
+| Option | Waits | Last byte to answerable, median ms | |
+|---|---|---|---|
+| All in a row | 3 | 18.6, 19.4, 18.6 | The release |
+| **The log, and then both copies at once** | 2 | 12.6, 15.8, 14.7 | Chosen |
+| All three at once | 1 | 9.5, 9.5 | Built as "Sync the log and both copies of the head record at once", and taken back by the next commit |
+| The log alone, and the copies just after the answer | 1 | | Not built. A power cut and the loss of `blocks/` would take an answer back |
+| The whole block in each copy too | 1 | | Not built. It keeps every promise, but writes 2 MB more a block, which takes 3 ms at 700 MB a second |
 
-1. **Either copy is enough at any moment.** Each has two slots, and the one with the last durable record is never written. A slot that is torn has sectors of two sequence numbers, and is passed over. A sector that fails its checksum discredits the whole copy, as it may have been the newer slot's.
-2. **The record never says less than was answered.** The commit returns only once all three are durable, as before.
-3. **It may say more, but only what is true by itself.** Only the mark and the certificate may change in such a commit (`mayOverlap`). Both are signed. A halt, a verdict or a setting rests on the log, so its commit takes two waits.
-   The certificate that was replaced may not have been compared yet, so a start that finds the record ahead lists it as overtaken.
-4. **A power cut is not taken for damage.** The record has the end of the last commit, which must be there, and the end of its own, which may not. When the commit has returned, the same record goes into the other slots, with no fsync. Two slots with one number thus prove that the log was durable.
+Those are three alternating runs of 20 full blocks, on a real node with a warm state, with its files in memory and 5 ms added to each fsync (`onenode scaled --state-gb 0 --fsync 5ms`). It had two cores of a busy machine, and the worst blocks took 20 to 30 ms with any option.
 
-**What it costs.** One state of the disk now has two histories: a power cut during the commit, or one just after it followed by the loss of exactly that commit. No protocol of one round can tell them apart. The node acts for the worse of the two, and says so in a warning.
+**Why the copies can be synced at once.** Each has two slots, and the one with the last durable record is never written. A torn slot has sectors of two sequence numbers, and is passed over.
+A sector that fails its checksum discredits the whole copy, as it may have been the newer slot's. The format's number is in each slot, so a copy that is cut in half does not pass for the release's.
+`slots_test.go` cuts the power before each write and fsync of a commit. It keeps none, all or half of what each file had unsynced, in every combination, and then also takes away a copy and `blocks/`.
 
-- The mark binds. So with `--allow-stale-start`, on a chain that has stopped, a node waits for a block that it never answered at. Any peer that has it ends that, as does the signer's next start, a proof or `tessel db unwind`.
-- Such a loss is not counted as damage. After a kill it is, and so it is once the system has written the slots back, or the next commit has begun.
+**Why the log cannot join them.** With one round, these two histories leave the same bytes:
 
-`overlap_test.go` cuts the power before each write and fsync of a commit. It keeps none, all or half of what each file had unsynced, in every combination, and then also takes away a copy and `blocks/`.
+1. The power fails during the commit. The small copies have reached the disk, and the log has not. Nobody was answered at the block.
+2. The commit ends, the node answers at the block, and the power fails. The end of the log is then lost, or an older copy of it comes back.
+
+A start with `--allow-stale-start` must answer after the first, since the disk is sound, and must refuse after the second until it has the block again. So something must be written after the log is durable and before the answer.
+
+The version that was built refused in both cases. It let only the mark and the certificate run ahead of the log, and afterwards wrote a note that the commit had ended, with no fsync. It never gave a wrong answer, and passed 13 jobs of the outside check.
+But `TestNoPowerCutHasASoundDiskTakenForADamagedOne` failed, as it should: after a plain power cut, a node on a stopped chain waited for a block that perhaps nobody had. My wrong guess was that this was too rare to matter.
+But the log takes longest to sync, so nearly every cut during a commit would leave that state.
+
+On a cold state at the peak the root check takes 40 ms, and hides any of these.
 
 ## Details that mattered
 
