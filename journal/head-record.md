@@ -33,7 +33,7 @@ The order served two ends. No copy was overwritten before the other was durable,
 |---|---|---|---|
 | All in a row | 3 | 18.6, 19.4, 18.6 | The release |
 | **The log, and then both copies at once** | 2 | 12.6, 15.8, 14.7 | Chosen |
-| All three at once | 1 | 9.5, 9.5 | Built as "Sync the log and both copies of the head record at once", and taken back by the next commit |
+| All three at once | 1 | 9.5, 9.5, 10.5 | Built as "Sync the log and both copies of the head record at once", and taken back by the next commit |
 | The log alone, and the copies just after the answer | 1 | | Not built. A power cut and the loss of `blocks/` would take an answer back |
 | The whole block in each copy too | 1 | | Not built. It keeps every promise, but writes 2 MB more a block, which takes 3 ms at 700 MB a second |
 
@@ -41,6 +41,7 @@ Those are three alternating runs of 20 full blocks, on a real node with a warm s
 
 **Why the copies can be synced at once.** Each has two slots, and the one with the last durable record is never written. A torn slot has sectors of two sequence numbers, and is passed over.
 A sector that fails its checksum discredits the whole copy, as it may have been the newer slot's. The format's number is in each slot, so a copy that is cut in half does not pass for the release's.
+A clean stop leaves the release's format, since a node that went back to it reported both copies as damaged. After a kill it still does, and writes them again.
 `slots_test.go` cuts the power before each write and fsync of a commit. It keeps none, all or half of what each file had unsynced, in every combination, and then also takes away a copy and `blocks/`.
 
 **Why the log cannot join them.** With one round, these two histories leave the same bytes:

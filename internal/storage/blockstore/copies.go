@@ -20,7 +20,7 @@ import (
 
 // A copy has two slots, which are overwritten in turn. A power cut may tear one between any two sectors.
 // So each sector has the sequence number and a checksum, which tells a torn slot from a damaged one.
-// Release 28fb20fa wrote copies of one slot.
+// A store that has been closed leaves copies of one slot, which are all that release 28fb20fa knows.
 const (
 	slotSectors     = 8
 	copySlotBytes   = slotSectors * sectorBytes
@@ -51,6 +51,7 @@ type copies struct {
 	parallel bool         // see Options.ParallelSyncs
 	files    [2]*copyFile // after load, the newer is last
 	sequence uint64       // the highest in use
+	saved    []byte       // last, with its first line
 	report   func(damage error)
 }
 
@@ -157,7 +158,7 @@ func (c *copies) save(data []byte) error {
 	if len(data) > slotSectors*sectorDataBytes {
 		return fmt.Errorf("%d bytes do not fit in %s", len(data), c.files[0].path)
 	}
-	c.sequence++
+	c.sequence, c.saved = c.sequence+1, data
 	var syncs []func() error
 	for _, f := range c.files {
 		if f.file == nil {
@@ -172,7 +173,7 @@ func (c *copies) save(data []byte) error {
 		return err
 	}
 	for _, f := range c.files {
-		if err := c.restoreIfLost(f, data); err != nil {
+		if err := c.restoreIfLost(f); err != nil {
 			return err
 		}
 		f.next ^= copySlotBytes
@@ -195,16 +196,18 @@ func (c *copies) await(syncs []func() error) error {
 
 // restoreIfLost makes a copy that was not open. An fsync also succeeds on a file that has been
 // deleted or replaced, so it reads any other by its name, and makes a new one if that differs.
-func (c *copies) restoreIfLost(f *copyFile, data []byte) error {
+func (c *copies) restoreIfLost(f *copyFile) error {
 	if f.file != nil {
-		found, err := readFile(c.fs, f.path)
-		if err == nil && len(found) == 2*copySlotBytes && bytes.Equal(found[f.next:][:copySlotBytes], c.encode(data, f.next)) && c.isSound(found, f.next^copySlotBytes) {
+		if c.holds(f, f.next) {
 			return nil
 		}
 		c.report(fmt.Errorf("%s was deleted, replaced or made unreadable while in use, and is being written again: %w", f.path, ErrDamaged))
 	}
-	both := append(c.encode(data, 0), c.encode(data, copySlotBytes)...)
-	file, err := durable.Restore(c.fs, f.path, bytes.NewReader(both), int64(len(both)))
+	return c.replace(f, append(c.encode(c.saved, 0), c.encode(c.saved, copySlotBytes)...))
+}
+
+func (c *copies) replace(f *copyFile, slots []byte) error {
+	file, err := durable.Restore(c.fs, f.path, bytes.NewReader(slots), int64(len(slots)))
 	if err == nil {
 		f.close()
 		f.file = file
@@ -212,15 +215,34 @@ func (c *copies) restoreIfLost(f *copyFile, data []byte) error {
 	return err
 }
 
-func (c *copies) isSound(file []byte, offset int) bool {
-	var found copyFile
-	c.decode(&found, file, offset)
-	return !found.damaged
+// holds reports whether the file of a copy's name is sound, and has the last save in the slot at an offset.
+func (c *copies) holds(f *copyFile, offset int) bool {
+	file, err := readFile(c.fs, f.path)
+	if err != nil || len(file) != 2*copySlotBytes {
+		return false
+	}
+	var other copyFile
+	c.decode(&other, file, offset^copySlotBytes)
+	return !other.damaged && bytes.Equal(file[offset:][:copySlotBytes], c.encode(c.saved, offset))
+}
+
+// shrink leaves each copy one slot, after the last save. One that has been harmed stays, for the next start to report.
+func (c *copies) shrink() error {
+	slot := c.encode(bytes.Replace(c.saved, []byte(recordFormat), []byte(oneSlotFormat), 1), 0)
+	for _, f := range c.files {
+		if !c.holds(f, f.next^copySlotBytes) {
+			continue
+		}
+		if err := c.replace(f, slot); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *copyFile) close() {
 	if f.file != nil {
-		f.file.Close() // all that matters in it has been synced
+		f.file.Close() // already synced
 	}
 }
 

@@ -182,7 +182,7 @@ func TestPowerCutsAmidParallelFsyncsOnARealDiskLoseNothing(t *testing.T) {
 	}
 }
 
-func TestACopyOfOneSlotOpensOnlyIfAReleaseWroteIt(t *testing.T) {
+func TestAClosedStoreLeavesTheCopiesOfTheReleaseAndNoOtherPassesForThose(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s := open(t, disk)
 	must(t, s.Commit(tipBatch(1)))
@@ -192,6 +192,10 @@ func TestACopyOfOneSlotOpensOnlyIfAReleaseWroteIt(t *testing.T) {
 	for _, path := range recordPaths {
 		overwrite(t, released, path, s.copies.encode(fmt.Appendf(nil, "tessel-head-record 1 chain %s\n%s", chain.Hash{}, record), 0))
 		overwrite(t, cutShort, path, bytesOf(t, disk, path)[:copySlotBytes])
+	}
+	must(t, s.Close())
+	if path := recordPaths[0]; !bytes.Equal(bytesOf(t, disk, path), bytesOf(t, released, path)) {
+		t.Error("the release could not read what is left")
 	}
 	for _, cut := range cutStarts(t, released) {
 		wantMarked(t, open(t, cut), 1, false)

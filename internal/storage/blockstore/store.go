@@ -164,7 +164,7 @@ func (s *Store) Close() error {
 	case errClosed:
 		return nil
 	case nil:
-		err = inOrder(s.seal, func() error { return s.checkpoint(nil) })
+		err = inOrder(s.seal, func() error { return s.checkpoint(nil) }, s.copies.shrink)
 	}
 	s.failed = errClosed
 	return errors.Join(err, s.release())
