@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -294,4 +296,30 @@ func (k *keyholders) leaveAWrongCertificate() {
 	}
 	k.goesOn()
 	k.awaitFinal(k.tip(k.t))
+}
+
+func TestALoneSignerAndANodeWithoutPeersTakeARecord(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	k := &keyholders{signerGroup: &signerGroup{t: t, network: startDevnet(t, "--nodes", "1", "--interval", "100ms", "--block-bytes", "4000", "--finality-lag", "10")}}
+	k.tessel("keygen", k.key("second"))
+	from := k.pause().Height + 20
+	file := k.record("--sequencer", fmt.Sprint(from, ":", k.key("second")))
+	k.tessel("rules", "submit", file, "--datadir", k.Nodes[0].Datadir)
+	awaitStatus(t, k.sequencer, "the record", func(s api.Status) bool { return s.Rules == 1 })
+	k.records++
+	k.resume()
+	k.awaitFinal(from)
+
+	server := httptest.NewServer(http.FileServer(http.Dir(filepath.Dir(file))))
+	defer server.Close()
+	alone := newPlace(t, k.Genesis)
+	launch(t, alone.args("--rules", server.URL+"/rules.json")...)
+	awaitStatus(t, alone.Client, "the record from its URL", func(s api.Status) bool { return s.Rules == 1 })
+
+	// A devnet carries on under the record that its node has saved.
+	k.process.stop(syscall.SIGTERM)
+	check(t, os.Remove(filepath.Join(filepath.Dir(k.Genesis), "devnet.json")))
+	k.network = startDevnetIn(t, filepath.Dir(k.Genesis), "--nodes", "1", "--interval", "100ms", "--block-bytes", "4000", "--finality-lag", "10")
+	k.awaitFinal(k.tip(t))
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -125,10 +126,14 @@ func TestAFinalBlockThatARecordVoidsStaysAndGetsItsSignatureAgain(t *testing.T) 
 	}
 	must(t, late.ForceCertificate(t.Context(), certificateOf(final)))
 	await(t, "finality", func() bool { return late.Status().Finalized == final.Ref() })
+	rpc := client.New(late.RPCURL())
+	defer rpc.Close()
+	_, err := rpc.Block(t.Context(), api.AtHeight(2)) // which is now in its cache
+	must(t, err)
 	must(t, late.call(func() error { return late.core.Peers.Add(source.network.Self()) }))
 	grow(t, heir.SequencerKey, "true", 1, source, late)
 	await(t, "the right signature", func() bool {
-		b, err := late.Block(api.AtHeight(2))
+		b, err := rpc.Block(t.Context(), api.AtHeight(2))
 		return err == nil && late.genesis().VerifyHeader(b.Header) == nil
 	})
 }
@@ -197,7 +202,9 @@ func TestAHaltedNodePassesOnTheRecordThatFreesIt(t *testing.T) {
 }
 
 func TestANewFinalityKeyMustCertifyAsMuchAndCannotTakeFinalityBack(t *testing.T) {
-	n := run(t, ruledConfig(vfs.NewMem()))
+	fs := vfs.NewMem()
+	cfg := ruledConfig(fs)
+	n := run(t, cfg)
 	early := grow(t, keys.SequencerKey, "true", 2, n)
 	final := grow(t, keys.SequencerKey, "true", 2, n)
 	must(t, n.ForceCertificate(t.Context(), certificateOf(final)))
@@ -212,6 +219,11 @@ func TestANewFinalityKeyMustCertifyAsMuchAndCannotTakeFinalityBack(t *testing.T)
 	await(t, "the halt", func() bool { return n.Status().State == api.Halted })
 	if n.Status().Finalized != final.Ref() {
 		t.Errorf("it has finalized %s", n.Status().Finalized)
+	}
+	must(t, n.Close())
+	must(t, fs.RemoveAll(cfg.DataDir+"/"+BlocksDir))
+	if s := run(t, cfg).Status(); s.State != api.Halted {
+		t.Errorf("without its blocks it has forgotten the new key's halt: %+v", s)
 	}
 }
 
@@ -328,4 +340,27 @@ func TestNodesThatAreCatchingUpOutlastManyChangesOfTheFinalityKey(t *testing.T) 
 		}
 	}
 	readers.Wait()
+}
+
+// The blocks are from before the change of key, and have the wrong certificate. The head record is from after it, or the other way round.
+func TestAStaleFileDoesNotBringAWrongCertificateBack(t *testing.T) {
+	for _, stale := range [][]string{{BlocksDir}, {BlocksDir + ".record0", BlocksDir + ".record1"}} {
+		fs := vfs.NewCrashableMem()
+		cfg := ruledConfig(fs)
+		n := run(t, cfg)
+		head := grow(t, keys.SequencerKey, "true", 4, n)
+		must(t, n.ForceCertificate(t.Context(), chain.SignCertificate(keys.Genesis.Network(), chain.Ref{Height: 9, Hash: chain.Hash{1}}, keys.FinalityKey)))
+		before := fs.CrashClone(vfs.CrashCloneCfg{})
+		must(t, n.SubmitRules(t.Context(), finalityChangeOf(n, head.Ref()), true))
+		must(t, n.Close())
+		for _, name := range stale {
+			path := cfg.DataDir + "/" + name
+			must(t, fs.RemoveAll(path))
+			_, err := vfs.Clone(before, fs, path, path)
+			must(t, err)
+		}
+		if s := run(t, cfg).Status(); s.Certified != head.Ref() || s.State == api.Halted || s.Rules != 1 {
+			t.Errorf("with a stale %s: %+v", stale[0], s)
+		}
+	}
 }

@@ -35,10 +35,14 @@ func (s *Server) getBlock(ctx context.Context, p blockParams) (*blockInPieces, e
 	if err != nil {
 		return nil, feed.Refusal(err)
 	}
-	ref := block.Header.Ref()
+	header, ref := block.Header, block.Header.Ref()
 	s.blocks.Put(ref.Hash, block)
 	return &blockInPieces{load: func() (*chain.Block, error) {
-		return s.blocks.Load(ref.Hash, func() (*chain.Block, error) { return s.readAgain(ref) })
+		cached, err := s.blocks.Load(ref.Hash, func() (*chain.Block, error) { return s.readAgain(ref) })
+		if err != nil {
+			return nil, err
+		}
+		return &chain.Block{Header: header, Body: cached.Body, Diff: cached.Diff}, nil // a rules record may have voided the cached signature
 	}}, nil
 }
 

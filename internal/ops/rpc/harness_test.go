@@ -34,6 +34,7 @@ type rig struct {
 	admin     *client.Client
 	signer    *client.Client // of the port for submissions
 	node      *node.Node
+	keys      refchain.Network // with the node's genesis
 	sequencer *devseq.Sequencer
 }
 
@@ -47,6 +48,8 @@ func start(t testing.TB, change ...func(*node.Config)) *rig {
 	for _, c := range change {
 		c(&cfg)
 	}
+	r.keys = network
+	r.keys.Genesis = cfg.Genesis
 	var err error
 	r.node, err = node.Start(cfg)
 	r.check(err)
@@ -63,7 +66,7 @@ func start(t testing.TB, change ...func(*node.Config)) *rig {
 }
 
 func (r *rig) openSequencer(blockBytes int) {
-	sequencer, err := devseq.Open(r.Context(), devseq.Config{Network: network, BlockBytes: blockBytes, FinalityLag: finalityLag, FS: vfs.NewMem(), Dir: "state"}, r.signer)
+	sequencer, err := devseq.Open(r.Context(), devseq.Config{Network: r.keys, BlockBytes: blockBytes, FinalityLag: finalityLag, FS: vfs.NewMem(), Dir: "state"}, r.signer)
 	r.check(err)
 	r.sequencer = sequencer
 	r.Cleanup(func() { r.check(sequencer.Close()) })

@@ -133,6 +133,7 @@ func (t *Tracker) NoteInvalid(block chain.Ref) (halts bool) {
 // find keeps the first finding that holds under these terms, until there is one that holds under any.
 func (t *Tracker) find(f blockstore.Finding) {
 	if held := t.evidence.Finding; !held.HoldsUnder(t.terms) || (f.Permanent() && !held.Permanent()) {
+		copy(f.Key[:], t.finalityKey)
 		t.evidence.Finding = f
 		t.saveEvidence()
 	}

@@ -57,7 +57,10 @@ func (p *Plan) fitFinalityKey() error {
 		p.Conflict = nil
 	}
 	p.Overtaken = slices.DeleteFunc(slices.Clone(p.Overtaken), retired)
-	p.FinalityKey, p.Certificate, p.Finding, p.urgent = key, nil, blockstore.Finding{}, true
+	if !bytes.Equal(p.Finding.Key[:], key) { // or else the head record has outlived the blocks
+		p.Finding = blockstore.Finding{}
+	}
+	p.FinalityKey, p.Certificate, p.urgent = key, nil, true
 	err := p.cutOffCertified()
 	p.Certificate = highest
 	return err

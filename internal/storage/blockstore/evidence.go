@@ -72,6 +72,8 @@ type Finding struct {
 	Rival chain.Hash `json:",omitzero"` // in a conflict, the other block that is final at that height
 	// Under is the ID of the terms that it may rest on. It is zero if it holds under any.
 	Under chain.Hash `json:",omitzero"`
+	// Key is Progress.FinalityKey when it was made. It goes with that key.
+	Key chain.Hash `json:",omitzero"`
 	// Text stands in for Block and Rival if it is from release d759740e, which saved only a message.
 	Text string `json:",omitempty"`
 }

@@ -175,7 +175,7 @@ func (p *Progress) takeRecord(r *headRecord, highWater, halts bool) error {
 		case r.Finding.Permanent(), r.Finding.Cause == CheckpointConflicts: // the second goes with its checkpoint, whatever the blocks showed
 			p.Finding = r.Finding
 		default: // other terms would need the blocks that led to it
-			p.Finding = Finding{Cause: EvidenceLost}
+			p.Finding = Finding{Cause: EvidenceLost, Key: r.Finding.Key}
 		}
 	}
 	return errors.Join(err, conflictErr)

@@ -122,10 +122,11 @@ func TestTheLargestRecordFits(t *testing.T) {
 	last := chain.Ref{Height: math.MaxUint64}
 	certificate := chain.SignCertificate(chain.Network{}, last, key)
 	mark := HighWater{h, last.Height, slices.Repeat([]*chain.Header{h}, MaxPending), true, last.Height, last.Height}
-	finding := Finding{CertificateConflicts, last, chain.Hash{1}, Terms{}.ID(), strings.Repeat("x", 250)}
+	finding := Finding{CertificateConflicts, last, chain.Hash{1}, Terms{}.ID(), chain.Hash{1}, strings.Repeat("x", 250)}
+	rules := RulesMark{chain.Hash{1}, chain.RecordID{Number: chain.MaxRecordNumber}}
 	evidence := Evidence{Conflict: certificate, Verdicts: Verdicts{last}, Finding: finding}
-	must(t, open(t, disk).Commit(&Batch{Progress: &Progress{HighWater: mark, Certificate: certificate, Evidence: evidence}}))
-	if p := open(t, without(t, disk, "data/blocks")).Progress(); !p.HighWater.Equal(mark) || p.Conflict == nil || !p.Finding.Permanent() || p.Verdicts.Highest() != last {
+	must(t, open(t, disk).Commit(&Batch{Progress: &Progress{HighWater: mark, Certificate: certificate, Evidence: evidence, Rules: rules, FinalityKey: make([]byte, 32), History: &last.Height, StateHistory: &last.Height}}))
+	if p := open(t, without(t, disk, "data/blocks")).Progress(); p.Rules != rules || !p.HighWater.Equal(mark) || p.Conflict == nil || !p.Finding.Permanent() || p.Verdicts.Highest() != last {
 		t.Fatalf("%+v", p)
 	}
 }

@@ -70,7 +70,7 @@ func (p *Progress) takeRules(r *headRecord, newer bool) (counts bool) {
 		return sameKey
 	}
 	if p.Rules = r.Rules; !sameKey {
-		p.Certificate = nil // the runs go when package finality finds that FinalityKey is not the record's
+		p.Certificate, p.Conflict, p.Finding = nil, nil, Finding{} // the runs go when package finality finds that FinalityKey is not the record's
 	}
 	return true
 }
