@@ -209,8 +209,9 @@ func (c *Changes) checkFinal() error {
 	return fmt.Errorf("%w: block %s is final for the subscriber, but this node's final block, %s, rules it out", stages.ErrPruned, c.final, finalized.Ref())
 }
 
-// diff returns a block's diff, which must not be kept during a wait. The head's is for all who keep up, and waits for no other.
-func (f *Feed) diff(ctx context.Context, h *chain.Header, byPath bool) (*indexedDiff, error) {
+// diff returns a block's diff, which must not be kept during a wait. Those near the head are for all who keep up, and wait for no other.
+// Done is how many of the event's changes have been sent.
+func (f *Feed) diff(ctx context.Context, h *chain.Header, byPath bool, done int) (*indexedDiff, error) {
 	id := diffID{h.Hash(), byPath}
 	diff, found := f.diffs.cache.Get(id)
 	if found {
@@ -223,10 +224,13 @@ func (f *Feed) diff(ctx context.Context, h *chain.Header, byPath bool) (*indexed
 		}
 		return index(diff, byPath), nil
 	}
-	if f.chain.Status().Head.Hash() == h.Hash() {
+	if !byPath && h.Height+nearHead > f.chain.Status().Head.Height {
 		return f.diffs.cache.Load(id, read)
 	}
-	return f.diffs.await(ctx, id, read)
+	if done > 0 {
+		return f.diffs.await(ctx, id, pieceWeight, read)
+	}
+	return f.diffs.await(ctx, id, 1, read)
 }
 
 func lower(a, b *chain.Header) *chain.Header {

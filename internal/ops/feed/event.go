@@ -49,7 +49,7 @@ func (e *Event) From(ctx context.Context, done int) (_ []api.Write, last bool, _
 
 func (e *Event) read(ctx context.Context, done int) (_ []api.Write, last bool, _ error) {
 	if e.Type == api.Apply {
-		diff, err := e.of.feed.diff(ctx, e.block, false)
+		diff, err := e.of.feed.diff(ctx, e.block, false, done)
 		if err != nil {
 			return nil, false, err
 		}

@@ -16,6 +16,10 @@ import (
 const (
 	// diffCacheBytes holds a dozen full blocks. Subscribers that keep up are closer together than that.
 	diffCacheBytes = 16 << 20
+	// The diffs of nearHead blocks fit in that together, so whoever lacks one reads it at once.
+	nearHead = 4
+	// A subscriber that needs a diff again amid an event is a slow one, and will take only a piece. Its wait weighs that much less.
+	pieceWeight = 1.0 / 32
 	// maxLoading diffs are read at once, so that one can be indexed while the other comes from the disk.
 	maxLoading = 2
 	// No more is loaded while diffs of maxUnclaimedBytes have yet to be taken by all who waited for them.
@@ -66,14 +70,14 @@ func newLoader() *loader {
 	return &loader{cache: bytecache.New[diffID](diffCacheBytes, (*indexedDiff).bytes), groups: map[diffID]*group{}, waiting: map[netip.Prefix]int{}}
 }
 
-// await returns a diff, which must not be kept during a wait.
-func (l *loader) await(ctx context.Context, id diffID, read func() (*indexedDiff, error)) (*indexedDiff, error) {
+// await returns a diff, which must not be kept during a wait. Need is what the wait weighs, at most 1.
+func (l *loader) await(ctx context.Context, id diffID, need float64, read func() (*indexedDiff, error)) (*indexedDiff, error) {
 	for {
 		if diff, found := l.cache.Get(id); found {
 			return diff, nil
 		}
 		caller := jsonrpc.CallerOf(ctx)
-		g, weight := l.join(ctx, id, caller, read)
+		g, weight := l.join(ctx, id, caller, need, read)
 		ended := jsonrpc.Await(ctx, g.loaded)
 		if diff, err := l.leave(g, caller, weight); diff != nil || err != nil || ended != nil {
 			return diff, errors.Join(err, ended)
@@ -81,7 +85,7 @@ func (l *loader) await(ctx context.Context, id diffID, read func() (*indexedDiff
 	}
 }
 
-func (l *loader) join(ctx context.Context, id diffID, caller netip.Prefix, read func() (*indexedDiff, error)) (_ *group, weight float64) {
+func (l *loader) join(ctx context.Context, id diffID, caller netip.Prefix, need float64, read func() (*indexedDiff, error)) (_ *group, weight float64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	g := l.groups[id]
@@ -90,7 +94,7 @@ func (l *loader) join(ctx context.Context, id diffID, caller netip.Prefix, read 
 		l.groups[id], l.queue = g, append(l.queue, g)
 	}
 	l.waiting[caller]++
-	weight = 1 / float64(l.waiting[caller])
+	weight = need / float64(l.waiting[caller])
 	g.countWait(time.Now())
 	g.members, g.weight = g.members+1, g.weight+weight
 	l.dispatch()

@@ -22,7 +22,7 @@ type slowDiffs struct {
 const readTime = 2 * time.Millisecond
 
 func (s *slowDiffs) take(ctx context.Context, height int) error {
-	_, err := s.await(ctx, diffID{block: chain.Hash{byte(height), byte(height >> 8)}}, func() (*indexedDiff, error) {
+	_, err := s.await(ctx, diffID{block: chain.Hash{byte(height), byte(height >> 8)}}, 1, func() (*indexedDiff, error) {
 		s.reads.Add(1)
 		time.Sleep(readTime)
 		return &indexedDiff{diffBytes: chain.MaxPayloadBytes}, nil

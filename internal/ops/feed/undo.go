@@ -118,7 +118,7 @@ func (d *draftPage) make(ctx context.Context, block *chain.Header) error {
 
 // chooseKeys copies them, so that the page keeps no diff in memory.
 func (d *draftPage) chooseKeys(ctx context.Context, block *chain.Header) error {
-	diff, err := d.feed.diff(ctx, block, true)
+	diff, err := d.feed.diff(ctx, block, true, d.id.start)
 	if err != nil {
 		return err
 	}
@@ -199,7 +199,7 @@ func (d *draftPage) walk(ctx context.Context, block *chain.Header, from int) err
 		if canonical {
 			return d.fillFromFork(ctx, parent, open)
 		}
-		diff, err := d.feed.diff(ctx, parent, true)
+		diff, err := d.feed.diff(ctx, parent, true, d.id.start)
 		if err != nil {
 			return err
 		}
