@@ -2,9 +2,7 @@ package rpc
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/hex"
-	"slices"
 	"strconv"
 
 	"github.com/tessel-network/tessel/api"
@@ -122,19 +120,8 @@ func appendHexOrNull(b, value []byte) []byte {
 	return appendHex(b, value)
 }
 
-// appendHex spells four bytes at a time. Package hex takes one, which was most of the cost of a large event.
 func appendHex(b, value []byte) []byte {
-	const ones = 0x0101010101010101
-	b = append(slices.Grow(b, 2*len(value)+len(`"0x"`)), `"0x`...)
-	for ; len(value) >= 4; value = value[4:] {
-		x := uint64(binary.LittleEndian.Uint32(value))
-		x = (x | x<<16) & 0x0000ffff0000ffff
-		x = (x | x<<8) & 0x00ff00ff00ff00ff
-		digits := (x>>4 | x<<8) & (0x0f * ones)
-		letters := (digits + 6*ones) >> 4 & ones
-		b = binary.LittleEndian.AppendUint64(b, digits+'0'*ones+letters*('a'-'0'-10))
-	}
-	return append(hex.AppendEncode(b, value), '"')
+	return append(hex.AppendEncode(append(b, `"0x`...), value), '"')
 }
 
 func totalBytes(list [][]byte) (total int) {

@@ -3,7 +3,6 @@ package rpc
 import (
 	"bytes"
 	"context"
-	"encoding/hex"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -77,28 +76,5 @@ func TestABlockEncodesItselfAsTheLibraryWould(t *testing.T) {
 		diff, header := chain.NewDiff(writes), rapid.Make[chain.Header]().Draw(t, "header")
 		block := &chain.Block{Header: &header, Body: chain.NewBody(someValues.Draw(t, "transactions"), diff), Diff: diff}
 		expectJSON(t, &blockInPieces{load: func() (*chain.Block, error) { return block, nil }}, api.BlockOf(block))
-	})
-}
-
-func TestHexIsSpeltAsTheStandardLibrarySpellsIt(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		value := rapid.SliceOf(rapid.Byte()).Draw(t, "value")
-		if got, want := string(appendHex([]byte("["), value)), `["0x`+hex.EncodeToString(value)+`"`; got != want {
-			t.Fatalf("%s is spelt %s", want, got)
-		}
-	})
-}
-
-func BenchmarkHex(b *testing.B) {
-	value, text := make([]byte, 200), make([]byte, 0, 512)
-	b.Run("ours", func(b *testing.B) {
-		for b.Loop() {
-			appendHex(text, value)
-		}
-	})
-	b.Run("standard", func(b *testing.B) {
-		for b.Loop() {
-			hex.AppendEncode(text, value)
-		}
 	})
 }
