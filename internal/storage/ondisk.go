@@ -306,13 +306,13 @@ func (d *OnDisk) Read(at chain.Ref, keys [][]byte, prove bool, waiter statedb.Wa
 }
 
 // Overwritten implements State.
-func (d *OnDisk) Overwritten(block chain.Ref, keys [][]byte, maxBytes int) (values [][]byte, fork uint64, _ error) {
+func (d *OnDisk) Overwritten(block chain.Ref, keys [][]byte, maxBytes int, waiter statedb.Waiter) (values [][]byte, fork uint64, _ error) {
 	d.swap.RLock()
 	defer d.swap.RUnlock()
 	if d.closed {
 		return nil, 0, statedb.ErrNotRetained
 	}
-	return d.Store().Overwritten(block, keys, maxBytes)
+	return d.Store().Overwritten(block, keys, maxBytes, waiter)
 }
 
 // Export implements State.

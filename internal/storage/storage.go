@@ -119,7 +119,7 @@ type State interface {
 	Export(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error)
 	ExportInSteps(at chain.Ref, prefix proof.Prefix, maxBytes int) (*proof.Chunk, error)
 	// Overwritten is statedb's.
-	Overwritten(block chain.Ref, keys [][]byte, maxBytes int) (values [][]byte, fork uint64, _ error)
+	Overwritten(block chain.Ref, keys [][]byte, maxBytes int, waiter statedb.Waiter) (values [][]byte, fork uint64, _ error)
 	// Ancestor names the block at a height on the chain of another. It fails with
 	// statedb.ErrNotRetained unless the state could be read at both.
 	Ancestor(of chain.Ref, height uint64) (chain.Ref, error)

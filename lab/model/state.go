@@ -85,7 +85,7 @@ func (s *State) Finalize(height uint64) { s.final = max(s.final, height) }
 func (s *State) Hold(uint64) (func(), error) { return nil, errors.ErrUnsupported }
 
 // Overwritten fails, since no simulated node has subscribers.
-func (s *State) Overwritten(chain.Ref, [][]byte, int) ([][]byte, uint64, error) {
+func (s *State) Overwritten(chain.Ref, [][]byte, int, statedb.Waiter) ([][]byte, uint64, error) {
 	return nil, 0, statedb.ErrNotRetained
 }
 

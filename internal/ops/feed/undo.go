@@ -104,7 +104,7 @@ func (d *draftPage) make(ctx context.Context, block *chain.Header) error {
 			break
 		}
 		var values [][]byte
-		values, err = d.feed.chain.Overwritten(block.Ref(), keysOf(d.page.restored[done:], valuesPerStep), stepBytes)
+		values, err = d.feed.chain.Overwritten(block.Ref(), keysOf(d.page.restored[done:], valuesPerStep), stepBytes, jsonrpc.OnDisk(ctx))
 		if errors.Is(err, stages.ErrPruned) {
 			return d.walk(ctx, block, done)
 		}

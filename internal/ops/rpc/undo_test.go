@@ -399,7 +399,7 @@ func TestABlockThatIsUndoneAgainAfterPartOfItsBranchBecameFinalIsExact(t *testin
 // repairedState has lost the history of every removed block, as one does that has been built again.
 type repairedState struct{ storage.State }
 
-func (repairedState) Overwritten(chain.Ref, [][]byte, int) ([][]byte, uint64, error) {
+func (repairedState) Overwritten(chain.Ref, [][]byte, int, statedb.Waiter) ([][]byte, uint64, error) {
 	return nil, 0, statedb.ErrNotRetained
 }
 

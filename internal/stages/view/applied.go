@@ -116,8 +116,8 @@ func (a Applied) Diff(h *chain.Header) (*chain.Diff, error) {
 
 // Overwritten reads what the first of some keys held before a removed block that wrote them, up to about maxBytes. It works
 // for as long as Values does at the fork, unless the state has been repaired since it had that block. It fails with ErrPruned.
-func (a Applied) Overwritten(block chain.Ref, keys [][]byte, maxBytes int) ([][]byte, error) {
-	values, fork, err := a.state.Overwritten(block, keys, maxBytes)
+func (a Applied) Overwritten(block chain.Ref, keys [][]byte, maxBytes int, onDisk func(read func())) ([][]byte, error) {
+	values, fork, err := a.state.Overwritten(block, keys, maxBytes, onDisk)
 	if errors.Is(err, statedb.ErrNotRetained) {
 		return nil, ErrPruned
 	}

@@ -60,11 +60,11 @@ func (vs *versions) retainRemoved(height uint64) (branches []*removed, p *pin) {
 // which it has read maxBytes. It is quickest for keys in the order of their paths. Fork is the height at which the head left that branch.
 //
 // It fails with ErrNotRetained also if that history is damaged, since the head does not need it.
-func (s *Store) Overwritten(block chain.Ref, keys [][]byte, maxBytes int) (values [][]byte, fork uint64, _ error) {
+func (s *Store) Overwritten(block chain.Ref, keys [][]byte, maxBytes int, waiter Waiter) (values [][]byte, fork uint64, _ error) {
 	branches, pin := s.versions.retainRemoved(block.Height)
 	defer s.versions.release(pin)
 	for _, branch := range branches {
-		values, err := s.disk.overwritten(&branch.version, block, keys, maxBytes)
+		values, err := s.disk.overwritten(&branch.version, block, keys, maxBytes, waiter)
 		if !errors.Is(err, ErrNotRetained) && !errors.Is(err, ErrCorrupt) {
 			return values, branch.History.Oldest, err
 		}
@@ -72,7 +72,10 @@ func (s *Store) Overwritten(block chain.Ref, keys [][]byte, maxBytes int) (value
 	return nil, 0, fmt.Errorf("%w: what block %s overwrote", ErrNotRetained, block)
 }
 
-func (d *disk) overwritten(tip *version, block chain.Ref, keys [][]byte, maxBytes int) ([][]byte, error) {
+// Up to fewValues are read one by one as a query's are, through the page cache: many narrow filters want the same ones.
+const fewValues = 8
+
+func (d *disk) overwritten(tip *version, block chain.Ref, keys [][]byte, maxBytes int, waiter Waiter) ([][]byte, error) {
 	there := tip.Block
 	if block.Height < there.Height {
 		child, err := d.recordAfter(tip, block.Height)
@@ -94,8 +97,14 @@ func (d *disk) overwritten(tip *version, block chain.Ref, keys [][]byte, maxByte
 	}
 	r, values := d.newReader(nil), make([][]byte, len(leaves))
 	defer r.release()
-	if err := r.values.read(d, &r.circuit, &r.space, nil, leaves, values); err != nil {
-		return nil, err
+	together := len(leaves)
+	if together <= fewValues {
+		together, r.space.waiter = 1, waiter
+	}
+	for i := 0; i < len(leaves); i += together {
+		if err := r.values.read(d, &r.circuit, &r.space, nil, leaves[i:i+together], values[i:i+together]); err != nil {
+			return nil, err
+		}
 	}
 	for i, entry := range values {
 		if entry != nil {

@@ -18,7 +18,7 @@ func wantOverwritten(t *testing.T, s *Store, tip *modelBlock, fork uint64, maxBy
 			keys = append(keys, w.Key)
 		}
 		for len(keys) > 0 {
-			values, at, err := s.Overwritten(b.Ref, keys, maxBytes)
+			values, at, err := s.Overwritten(b.Ref, keys, maxBytes, nil)
 			must(t, err)
 			if at != fork || len(bytes.Join(values[:len(values)-1], nil)) > maxBytes {
 				t.Fatalf("at block %s it names fork %d, and has read %d values", b.Ref, at, len(values))
@@ -55,7 +55,7 @@ func TestWhatRemovedBlocksOverwroteCanBeReadUntilFinalityPassesTheirFork(t *test
 		s.Finalize(14) // so the head no longer keeps the files of the first branch
 		must(t, s.Flush())
 		wantOverwritten(t, s, first, 14, math.MaxInt)
-		if _, _, err := s.Overwritten(second.Ref, nil, 1); !errors.Is(err, ErrNotRetained) {
+		if _, _, err := s.Overwritten(second.Ref, nil, 1, nil); !errors.Is(err, ErrNotRetained) {
 			t.Errorf("finality has passed the second branch's fork: %v", err)
 		}
 		s.Finalize(15)
