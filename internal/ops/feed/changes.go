@@ -169,9 +169,12 @@ func (c *Changes) undoOne(ctx context.Context, status stages.Status) (*Event, er
 		return nil, err
 	}
 	block := c.at
-	_, err = c.undoPage(ctx, block, 0) // so that the event pauses or fails before it has begun
+	page, err := c.undoPage(ctx, block, 0) // so that the event pauses or fails before it has begun
 	if err != nil {
 		return nil, err
+	}
+	if !page.isSmall() || !page.last {
+		page = nil // it must not be kept during a wait
 	}
 	parent, err := c.feed.parent(block)
 	if err != nil {
@@ -188,7 +191,9 @@ func (c *Changes) undoOne(ctx context.Context, status stages.Status) (*Event, er
 	}
 	jsonrpc.AnotherFollows(ctx)
 	c.at = parent
-	return c.event(api.Undo, block, lower(status.Finalized, fork)), nil
+	event := c.event(api.Undo, block, lower(status.Finalized, fork))
+	event.small = page
+	return event, nil
 }
 
 // checkFinal fails unless the head's chain has the subscriber's final block. A node that

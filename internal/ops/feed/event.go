@@ -16,7 +16,7 @@ import (
 const pauseTimeout = 15 * time.Second
 
 // Event is an event whose changes are read as they are due, from what all subscribers share. One block can
-// delete gigabytes, so it holds none of them, and keeps nothing from being discarded: if that happens, it fails.
+// delete gigabytes, so it holds at most a few of them, and keeps nothing from being discarded: if that happens, it fails.
 type Event struct {
 	api.ChangeEvent // without its Changes
 
@@ -24,6 +24,7 @@ type Event struct {
 	block *chain.Header
 	// An undo's changes are read in pages, whose bounds subscribers must agree on in order to share them.
 	pageStart, pageEnd int
+	small              *undoPage // all of them, if they are few
 }
 
 // From returns the changes after so many, and whether they are the last. Unless they are, there is at least one.
@@ -56,6 +57,9 @@ func (e *Event) read(ctx context.Context, done int) (_ []api.Write, last bool, _
 		writes := e.of.filter.match(diff, done)
 		e.of.heavy = done+len(writes) > heavyWrites
 		return writes, true, nil
+	}
+	if e.small != nil {
+		return e.small.restored[done:], true, nil
 	}
 	for {
 		if done >= e.pageEnd {

@@ -25,10 +25,8 @@ func (f *Feed) parent(h *chain.Header) (*chain.Header, error) {
 // look for it at once share one walk: each notes how far it has come, and goes on from the furthest.
 func (c *Changes) fork(ctx context.Context) (*chain.Header, error) {
 	f := c.feed
-	for lowest := c.at; ; {
-		own, _ := f.walked.Get(c.at.Hash())
-		met, _ := f.walked.Get(lowest.Hash())
-		for _, further := range []*chain.Header{c.lowest, own, met} {
+	for lowest, known := c.at, [2]*chain.Header{c.lowest}; ; {
+		for _, further := range known {
 			if further == nil || further.Height >= lowest.Height {
 				continue
 			}
@@ -50,7 +48,11 @@ func (c *Changes) fork(ctx context.Context) (*chain.Header, error) {
 			return parent, err
 		}
 		lowest = parent
-		f.walked.Put(c.at.Hash(), lowest)
+		known[0], _ = f.walked.Get(c.at.Hash())
+		known[1], _ = f.walked.Get(lowest.Hash())
+		if known[0] == nil || known[0].Height > lowest.Height {
+			f.walked.Put(c.at.Hash(), lowest)
+		}
 		err = jsonrpc.Yield(ctx)
 		if err != nil {
 			return nil, err

@@ -46,6 +46,9 @@ func (p *undoPage) bytes() int {
 	return undoPageBytes + undoWriteBytes*len(p.restored) + p.payloadBytes
 }
 
+// isSmall says that the page is its event's own, and takes no room in the cache. Thousands of narrow filters would fight over that.
+func (p *undoPage) isSmall() bool { return p.bytes() <= jsonrpc.FreeBytes/2 }
+
 // undoPage finds a page in the cache, or makes it.
 func (c *Changes) undoPage(ctx context.Context, block *chain.Header, start int) (*undoPage, error) {
 	id := pageID{c.filter.id, block.Hash(), start}
@@ -62,7 +65,9 @@ func (c *Changes) undoPage(ctx context.Context, block *chain.Header, start int) 
 		switch {
 		case err == nil:
 			page := d.page
-			c.feed.undos.Put(id, &page)
+			if !page.isSmall() {
+				c.feed.undos.Put(id, &page)
+			}
 			return &page, nil
 		case err == errOutgrown:
 			reserved, d = d.reserved, draftPage{}
@@ -168,6 +173,9 @@ func valueOf(w api.Write) []byte {
 
 // yield lets other callers have their turn, once there is memory for the page. If that takes a wait, the page must be dropped first.
 func (d *draftPage) yield(ctx context.Context) error {
+	if d.page.isSmall() {
+		return jsonrpc.Yield(ctx)
+	}
 	if _, found := d.feed.undos.Get(d.id); found {
 		return errMadeByAnother
 	}
