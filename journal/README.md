@@ -115,6 +115,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [callers.md](callers.md) | Charging callers for the time that they take, and why wall time misled us |
 | [reserving-memory.md](reserving-memory.md) | Replies that hold no memory, and one reservation for the rest, in place of granting and evicting |
 | [changes.md](changes.md) | A stream of changes that subscribers pull, with undo and resuming |
+| [lagging-subscribers.md](lagging-subscribers.md) | Serving subscribers by block, and undos from the state's history |
+| [cold-queries.md](cold-queries.md) | Lending a worker while a query waits for the disk, and what a cold query costs |
 | [moving-a-chain.md](moving-a-chain.md) | A genesis at any height, state files, and scans that outlast finality |
 | [transactions.md](transactions.md) | Passing transactions on to the sequencer |
 | [fleet.md](fleet.md) | Nodes behind a balancer: whom a call is from, refusals that can be retried, and too many connections |

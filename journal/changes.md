@@ -12,6 +12,8 @@ Following, catching up and resuming are then one path, a slow reader holds nothi
 
 ## Undo
 
+The walk that this section describes has since been [replaced](lagging-subscribers.md#undo), except after a repair of the state.
+
 The node keeps no state for a branch that it has left. We could have recorded every block's old values as it is applied, but that is work on the tip's path for every node,
 subscribed to or not. Instead, what a removed block overwrote is either an earlier write on its branch or the state at the fork, which is retained since a reorg never goes below finality.
 

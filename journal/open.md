@@ -199,8 +199,8 @@ The rest of this page lists limits and missed goals of speed. A model read each 
 - A flood of ordinary queries may keep three cores of four while a block is applied. The load `ordinary-queries` delayed no block, but reached only 1.3 cores.
 - With more subscribers than the node has places for, an honest query now and then takes 200 ms. The cause is not known.
 - Beside a crowd of stalled uploads or unread answers, a request of over 3 KiB or an answer of over 8 KiB waits about a second. While others wait for memory, one that is itself slow may be closed.
-- When more different blocks or wide filters are being sent than the caches hold, each piece is read or planned again. That has been tried with 40 blocks, and with 60 filters in a reorg of 30.
-- A worker waits for the disk, so on a cold state three workers bound the rate of queries. Only 5,000 a second have been tried, on a fast disk.
+- When more different blocks or wide filters are being sent than the caches hold, each piece is read again, and [such readers can keep two workers busy](lagging-subscribers.md#what-stands-in-the-way).
+- A query on a cold state [costs about 150 µs of CPU](cold-queries.md#what-stands-in-the-way) against 70. One that reads the history of a past block still keeps its worker while it waits for the disk.
 - The PROXY protocol is not spoken, so callers behind a balancer of TCP that hides their addresses share one. See [fleet.md](fleet.md).
 - By default any caller can keep a scan going until 1 GiB of disk is left, which keeps 75 GB of history a day at full blocks. `--scan-time` limits that, but also for a signer's copy and `snapshot save`.
 - A sequencer copies its first state, and `snapshot save` a running node's, one chunk at a time, which is slower than a node loads a file. On four shared cores a save [adds a little lag](../results/moving.md), where none was wanted.

@@ -55,7 +55,7 @@ type group struct {
 	id     diffID
 	read   func() (*indexedDiff, error)
 	run    func(work func()) // with a worker
-	loaded chan struct{}
+	loaded chan struct{}     // or given up
 
 	members int
 	weight  float64
@@ -79,7 +79,11 @@ func (l *loader) await(ctx context.Context, id diffID, need float64, read func()
 		caller := jsonrpc.CallerOf(ctx)
 		g, weight := l.join(ctx, id, caller, need, read)
 		ended := jsonrpc.Await(ctx, g.loaded)
-		if diff, err := l.leave(g, caller, weight); diff != nil || err != nil || ended != nil {
+		diff, isLast, err := l.leave(g, caller, weight)
+		if isLast && ended != nil { // so that no read outlasts all subscriptions, and meets a store that has been closed
+			jsonrpc.Idle(ctx)(func() { <-g.loaded })
+		}
+		if diff != nil || err != nil || ended != nil {
 			return diff, errors.Join(err, ended)
 		}
 	}
@@ -101,7 +105,7 @@ func (l *loader) join(ctx context.Context, id diffID, caller netip.Prefix, need 
 	return g, weight
 }
 
-func (l *loader) leave(g *group, caller netip.Prefix, weight float64) (*indexedDiff, error) {
+func (l *loader) leave(g *group, caller netip.Prefix, weight float64) (_ *indexedDiff, isLast bool, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waiting[caller]--; l.waiting[caller] == 0 {
@@ -112,10 +116,11 @@ func (l *loader) leave(g *group, caller netip.Prefix, weight float64) (*indexedD
 		if i := slices.Index(l.queue, g); i >= 0 {
 			l.queue = slices.Delete(l.queue, i, i+1)
 			delete(l.groups, g.id)
+			close(g.loaded)
 		}
 		l.letGo(g)
 	}
-	return diff, g.err
+	return diff, g.members == 0, g.err
 }
 
 func (g *group) countWait(now time.Time) {

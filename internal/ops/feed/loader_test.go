@@ -73,7 +73,9 @@ func TestALoneSubscriberIsServedWhileCrowdsAreFarBehindIt(t *testing.T) {
 		}
 		cancel()
 		all.Wait()
-		time.Sleep(readTime)
+		if synctest.Wait(); s.loading > 0 {
+			t.Error("a read has outlasted all who waited for it")
+		}
 	})
 }
 
