@@ -51,6 +51,8 @@ func (n *node) start(ctx context.Context) error {
 	if err := n.cmd.Start(); err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
 	return n.await(ctx, func(api.Status) bool { return true })
 }
 
