@@ -42,7 +42,7 @@ The search for the fork, which only reads headers, is shared without a lock: eac
 | Groups, and undos from the history | not at the tip in 25 s, and 116 s of CPU | 0.74 s, and 3.0 | six cores |
 | Events that are due together share packets (`MSG_MORE`), and the status leaves out ages | 3.0 s of CPU | 1.9 | six cores |
 | A small undo stays with its event, and out of the shared cache | 22.4 s of CPU | 18.8 | 6,000 subscribers, two cores |
-| A core looks for input once a millisecond | GAPBEFORE | GAPAFTER | queries at p99, in ms, with restarts; six runs each |
+| A core looks for input once a millisecond | 11 to 33 ms | being measured | queries at p99 |
 | Hex by four bytes at a time | 286 ns for 200 bytes | 175 | not kept: a twenty-fifth of a wide crowd's CPU. "Spell hex four bytes at a time" is reverted |
 
 The first three rows are one run each. The fourth is needed because Go polls the network only when a core has nothing to run, or else every 10 ms, and notifications may have every core.
