@@ -162,3 +162,31 @@ func TestABacklogRestsTheSweepAndTheTipWinsTheRoomBack(t *testing.T) {
 		atTip(when)
 	}
 }
+
+// A node's share of its machine grows with what it holds.
+func TestAGrantThatGrowsWhileAStateOpensSparesItsPagesBeingStoredAgain(t *testing.T) {
+	testmark.Slow(t)
+	disk, l := vfs.NewCrashableMem(), smallPages
+	l.residentLevels = 2
+	o := tinyOptions(disk, 8<<20)
+	s, err := open(o, l)
+	must(t, err)
+	workload := refchain.New(1, refchain.Reference)
+	for _, blocks := range []int{60, 2} { // the second checkpoint is of deltas
+		produceSome(t, s, &workload, blocks, 200)
+		must(t, s.Flush())
+	}
+	written, asked := s.Stats().WrittenBytes, 0
+	o.FS, o.Grant = disk.CrashClone(vfs.CrashCloneCfg{}), func(Demand) int64 {
+		if asked++; asked == 1 {
+			return 16 << 10
+		}
+		return 8 << 20
+	}
+	again, err := open(o, l)
+	must(t, err)
+	if more := again.Stats().WrittenBytes - written; more > 0 {
+		t.Errorf("opening wrote %d bytes", more)
+	}
+	must(t, errors.Join(again.Close(), s.Close()))
+}

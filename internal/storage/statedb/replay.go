@@ -187,20 +187,24 @@ func (r *replayer) owe(n *node, c cell) (*node, cell) {
 
 // replayed returns a tree that has just been opened, without deltas. The shards that do not fit some memory are
 // stored again whole. One that cannot be read stays as it is, and the error is returned beside the result.
-func (t trees) replayed(root *node, memoryBytes int64, goroutines int) (*node, error) {
+// It asks for the memory before each shard, since that may change with what this node and others have loaded.
+func (t trees) replayed(root *node, memoryBytes func() int64, goroutines int) (*node, error) {
 	shards := shardsOf(nil, root, proof.Prefix{}, t.limits.residentLevels)
 	next := make(map[*node]**node, len(shards))
 	var all errgroup.Group
 	var first error
 	all.SetLimit(goroutines)
 	var room atomic.Int64
-	room.Store(memoryBytes - t.limits.skeletonBytes(root.totals))
+	room.Store(-t.limits.skeletonBytes(root.totals))
+	var allowed int64
 	replayers := make(chan *replayer, goroutines)
 	for range goroutines {
 		replayers <- new(replayer)
 	}
 	for i := range shards {
-		s := &shards[i]
+		s, before := &shards[i], allowed
+		allowed = memoryBytes()
+		room.Add(allowed - before)
 		next[s.node] = &s.node
 		replay := func() error {
 			r := <-replayers

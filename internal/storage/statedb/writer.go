@@ -242,7 +242,10 @@ func (w *writer) opened(v *version) (*version, error) {
 	if goroutines > 1 {
 		goroutines = min(2*goroutines, maxReplaying)
 	}
-	root, err := w.replayed(v.root, w.budget.mostTreeBytes(), goroutines)
+	root, err := w.replayed(v.root, func() int64 {
+		w.budget.follow(v.totals, w.heap)
+		return w.budget.mostTreeBytes()
+	}, goroutines)
 	if v = v.withRoot(root); v.Importing != nil || err != nil && !errors.Is(err, ErrCorrupt) {
 		return v, err
 	}
