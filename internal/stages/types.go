@@ -122,7 +122,8 @@ const (
 
 	OldFinality = view.OldFinality
 
-	GatherTime = applier.GatherTime
+	SliceBlocks = history.SliceBlocks
+	GatherTime  = applier.GatherTime
 )
 
 var (

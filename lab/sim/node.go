@@ -57,6 +57,7 @@ func (s *simulation) newNode(placed *scenario.Node) (*node, error) {
 	if g.History != 0 {
 		n.settings.History = uint64(max(g.History, 0))
 	}
+	n.settings.WindowBytes = int(g.Memory) // a real node's is about one and a half times its memory
 	if !g.NoSlice {
 		n.settings.Slice = stages.SliceFor(n.ID())
 	}

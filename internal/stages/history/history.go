@@ -23,17 +23,17 @@ import (
 )
 
 // A slice is one part in sliceEvery of old history: 3 GB of 9 million blocks,
-// and 15 holders of each block among 4,000 nodes. Stretches of sliceBlocks
+// and 15 holders of each block among 4,000 nodes. Stretches of SliceBlocks
 // keep that many blocks within the spans that one status can list.
 const (
 	sliceEvery  = 256
-	sliceBlocks = 2048
+	SliceBlocks = 2048
 )
 
 // SliceFor chooses a node's share of old history from its id.
 func SliceFor(id wire.PeerID) blockstore.Slice {
 	sum := sha256.Sum256(id[:])
-	return blockstore.Slice{Blocks: sliceBlocks, Every: sliceEvery, Index: binary.BigEndian.Uint64(sum[:]) % sliceEvery}
+	return blockstore.Slice{Blocks: SliceBlocks, Every: sliceEvery, Index: binary.BigEndian.Uint64(sum[:]) % sliceEvery}
 }
 
 // Config is what an operator decides.

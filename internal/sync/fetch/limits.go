@@ -179,7 +179,7 @@ const (
 	// searchGap and searchFanout cover 800 nodes' holdings a second.
 	searchGap    = time.Second
 	searchFanout = 16
-	// maxDials of a search leave half of the history slots as they were.
+	// maxDials of a search leave most of the history slots as they were.
 	maxDials = 4
 	// With fewer than enoughHolders, the data is rare and is searched for widely.
 	enoughHolders = 6
