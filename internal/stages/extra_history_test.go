@@ -79,3 +79,31 @@ func TestSkippedBlocksAreNotFetchedOnlyToBeKeptAsExtra(t *testing.T) {
 		t.Error("it asks for the blocks", n.needs())
 	}
 }
+
+func TestExtraBlocksGiveWayToASecondState(t *testing.T) {
+	t.Parallel()
+	w := newWorld()
+	first := w.grow(w.genesis, 4)
+	n := start(t, w, stages.Config{History: 10, ExtraHistory: true, MemoryBytes: 32 << 10})
+	n.pour(first.after(0))
+	n.restartWith(first.ref())
+	n.size = 2 << 20
+	tip := n.follow(first, 100)
+	n.wantRecent(tip, 104, 104)
+	before, _ := n.store.Stats()
+	n.free = func() int64 { // there is room once a quarter of the blocks are gone
+		if now, _ := n.store.Stats(); now.LogBytes < before.LogBytes*3/4 {
+			return 1 << 40
+		}
+		return 1 << 10
+	}
+	tip = w.grow(tip, 40)
+	n.firstBlock = tip.Header.Height - 5
+	from := source(t, w, tip)
+	n.certify(tip)
+	for range 30 { // the chain goes on, as only a node that saves something compacts its logs
+		tip = w.grow(tip, 1)
+		n.sync(from, tip, 3*time.Second)
+	}
+	n.wantHead(tip)
+}

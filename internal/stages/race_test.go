@@ -224,3 +224,21 @@ func TestABacklogThatIsLargerThanTheStateIsSkippedHoweverFastItComes(t *testing.
 		}
 	}
 }
+
+func TestALargeStateDoesNotIdleAfterASampleOfThePaceThatChangedNothing(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	k := newTrickle(t, 100)
+	k.config.History, k.size = 100, largeStateBytes
+	k.cutPower()
+	if k.run(4*time.Second, 0, 18*time.Second) {
+		t.Fatal("it has skipped, though no state came")
+	}
+	began := k.now
+	if k.hear(k.tip, 12*time.Second); k.Status().Snapshot {
+		t.Fatal("it has skipped already")
+	}
+	if k.skipLarge(k.from); k.now.Sub(began) > 40*time.Second {
+		t.Errorf("it had its first chunk %v after the last block", k.now.Sub(began))
+	}
+}

@@ -1,6 +1,8 @@
 package history
 
 import (
+	"math"
+
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/storage"
 )
@@ -46,6 +48,9 @@ func (h *History) extraFrom(counted uint64) uint64 {
 	}
 	return min(from, counted)
 }
+
+// GiveWay gives up the extra blocks, for a node that lacks the room to skip. It would not keep them across the gap anyway.
+func (h *History) GiveWay() { h.extra.from = math.MaxUint64 }
 
 // measureExtra leaves out a state that is being built again, which is smaller than it will be.
 func (h *History) measureExtra() {

@@ -122,7 +122,7 @@ func (r *Recovery) watchPace(target int) {
 	}
 	switch p.phase {
 	case measuring:
-		if r.endPeriod(); !r.cutOff() && r.worthASample(lacking) && r.rested() {
+		if r.endPeriod(); !r.cutOff() && r.skipTimer.sampledFrom == nil && r.worthASample(lacking) && r.rested() {
 			r.snapshot.BeginSample(r.finality.Runs()[target].Last)
 			p.from = r.lastWhole()
 			r.enter(sampling, sampleTime)

@@ -56,7 +56,7 @@ func (r *Recovery) watchRace() {
 	switch {
 	case k.first == 0 || !r.blocksAreQuicker():
 		r.repairer.EndBacklog()
-	case r.repairer.SeekBacklog(k.first, r.snapshot.Floor()) && !r.loop.StateBusy() && !r.finality.Halted():
+	case r.repairer.SeekBacklog(k.first, r.snapshot.Floor()) && !r.loop.StateBusy() && !r.finality.Halted() && !r.corrupt():
 		r.loop.Log.Info("the blocks that the node had missed have come, so it goes back to replaying them", "from", k.first)
 		k.won = true
 		r.repairer.EndBacklog()

@@ -56,7 +56,7 @@ func (r *Recovery) stopSkipTimer() {
 	if k.timer != nil {
 		k.timer.Stop()
 	}
-	if k.sampledFrom != nil && r.pace.phase != sampling {
+	if k.sampledFrom != nil {
 		r.snapshot.EndSample()
 	}
 	k.timer, k.overdue, k.expired, k.sampledFrom, k.hasRoom = nil, false, false, nil, false
@@ -175,7 +175,7 @@ func (r *Recovery) WatchNextBlock() {
 		r.skipOnceIdle(target, "the next blocks come too slowly to catch up with, or are too many, and peers deliver the state much sooner, so the node will fetch that")
 		return
 	}
-	if target < 0 || ownDelay || r.pace.crowdsOutBlocks() {
+	if target < 0 || ownDelay || (r.pace.crowdsOutBlocks() && r.isSmall()) { // a large one has stateComes for that
 		r.stopSkipTimer()
 		r.dropUnusedImport()
 		return
@@ -192,6 +192,7 @@ func (r *Recovery) WatchNextBlock() {
 	case wait != k.wait: // the time that has passed still counts
 		r.awaitNextBlock(wait)
 	case !k.expired && !(k.overdue && r.heedsClaims() && r.allHavePruned(whole+1)):
+	case r.pace.phase == sampling:
 	case r.needsPeers() && r.cutOff():
 		// The node is cut off, so no other snapshot would do better.
 	case target > 0 && r.awaited > 0 && r.state.Head().Height >= r.finality.Checkpoint().Height:
@@ -257,6 +258,9 @@ func (r *Recovery) checkRoomToSkip() {
 	r.loop.Do(machine.Chore, machine.Cost{}, func() { lacking, err = r.state.MakeRoom() }, func() {
 		r.room.resting = false
 		r.skipTimer.hasRoom = r.loop.Succeeded(err) && r.mayNeedRoom() && !r.awaitRoom(lacking)
+		if r.room.lackingBytes > 0 {
+			r.history.GiveWay()
+		}
 	})
 }
 
