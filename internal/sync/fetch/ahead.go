@@ -44,9 +44,12 @@ func (q *search) askAhead(heights []uint64) {
 	}
 	q.ahead, q.aheadAt = next, q.env.Now()
 	q.askForHolders(next, max(len(q.suppliers), searchFanout), true)
+	q.sparing = true
 }
+
+func (q *search) looksAhead() bool { return q.env.Now().Sub(q.aheadAt) < aheadTime }
 
 // spansStretches reports that peers are being sought for different stretches, so that a plan must look past those whose holders are busy.
 func (r *round) spansStretches(first, h *chain.Header) bool {
-	return r.now.Sub(r.search.aheadAt) < aheadTime && h.Height <= first.Height+(maxAhead+1)*stages.SliceBlocks
+	return r.search.looksAhead() && h.Height <= first.Height+(maxAhead+1)*stages.SliceBlocks
 }
