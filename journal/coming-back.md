@@ -36,9 +36,41 @@ No rule can end the skips altogether. An honest peer with a short history looks 
 
 The waits of a *damaged* state still grow with its size, though no longer in doublings. What follows them is dear and cannot be interrupted: reading every block of an archive, or a replay from block 1.
 
+## On real processes
+
+One run each, with 1 GB of state in memory-backed files, on three cores of a busy machine. So they show waits and bytes, and nothing of a disk. The chains were made by `bench/scale`.
+
+In the first four, one hour is a minute: the server uploads 19 MB/s, and a block has 200 KB.
+
+| Case | Before | Now |
+|---|---|---|
+| Back after 117 s, to a server that keeps 72 s | 194 s, after 85 s away | 77 s: 10 of waiting, and a join. The limit is 100 |
+| The same, and an archive comes 18 s after the start | | 33 s and 0.49 GB. It gave up the download at a tenth, and replayed |
+| The same with no archive, killed 12 times at random | | live, and no kill cost a part of the download |
+| A joiner that is killed after 45 s for 85 s, beside default history | | live 36 s later, with 0.64 GB more: no second download |
+| Twelve hours, with default settings on both sides: 54,000 blocks that are 56/300 of the state | no block in 80 s, when the run was ended | 8.5 s and 0.21 GB, with no state fetched |
+
+## Slices
+
+`scenarios/no-archives-fast.yaml` has 4,000 simulated nodes and no archive. One comes back on 1 Gbit/s, and lacks 29,900 blocks of the fast chain in 15 stretches, which its link would carry in 27 s.
+
+| | Seed | At the tip after |
+|---|---|---|
+| At first, with 7 µs a write | 66001 | 114 s. Applying alone takes 105, so the scenario now charges 1 µs |
+| With 1 µs | 66001 | about 90 s: it had three quarters at 70 s, when the run was ended |
+| Looking ahead, with 16 slots for holders and a window of 1 GB | 66001 | 46 s |
+| And at most four dials for each such search | 66002 | 48.4 s. The scenario's limit is 45 s, so **it is missed** |
+
+The node used to look for a stretch's holders only when it got there. It then stood still for a second or two at each, and drew on two to five ordinary uplinks. Now it finds the holders of up to six stretches ahead, and reaches 110 MB/s for seconds at a time.
+The three changes of the third row were not measured apart. The window is not a change to the node: the simulator's was 256 MB, exactly one stretch, where a real node's is about one and a half times its `--memory`.
+The last change has no gain that one run can show. In the run before it, the holders of three stretches vanished at once while the slots were overfull.
+
+What stands in the way: the first 5 s go to headers and the first search. And a search sees only the peers of the node's peers, so a stretch may have one thin holder in sight. The window then fills behind it, and the rate falls to 35 MB/s.
+
 ## What is left
 
 - A node that is damaged and has also been away too long still salvages first.
 - A returning node's download is lost if it is itself interrupted for longer than peers keep blocks, since there is no third directory. The old state is kept.
+- The blocks of a race that they lose take disk that the estimate of room leaves out. On a tight disk the download then pauses.
 - A restart in mid-skip opens the old state, and waits its 10 or 30 s again.
 - A `--snapshot` server that is slow with the file's head or index holds up the start, before any peer is known.

@@ -1355,3 +1355,6 @@
 - name: A feeler stays while it is the way to the signer
   always: '!c.Proves'
   test: TestANodeThatGetsBlocksAndNoProofTriesOtherPeers
+- name: Peers that withhold blocks cause ever fewer downloads of the state
+  always: 'left <= 0'
+  test: TestAPeerThatWithholdsBlocksGetsEverFewerStatesOutOfANode

@@ -99,6 +99,7 @@ func (r *Recovery) rested() bool {
 	if left > 0 && k.timer == nil {
 		k.timer = r.loop.After(left, func() { k.timer = nil })
 	}
+	// Defence: peers that withhold blocks cause ever fewer downloads of the state.
 	return left <= 0
 }
 
