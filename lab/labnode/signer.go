@@ -7,11 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/lab/netem"
 	"github.com/tessel-network/tessel/lab/signer"
 	"github.com/tessel-network/tessel/lab/steps"
 	"github.com/tessel-network/tessel/sequencer"
@@ -25,6 +28,14 @@ func (p *process) sign(ctx context.Context, submitURL string) error {
 	cfg := group.Config{Genesis: keys.Genesis, Dir: filepath.Join(p.DataDir, "group"), Key: p.memberKey(p.Index), FS: p.disk}
 	for place, node := range p.plan.Signers() {
 		cfg.Members = append(cfg.Members, p.member(place, node))
+	}
+	if len(p.Layout.Hosts) == 1 && p.Layout.Bare == "" {
+		at := p.Layout.signer(slices.Index(p.plan.Signers(), p.Index), p.Index)
+		inside := netip.AddrPortFrom(at.Addr(), at.Port()-uint16(len(cfg.Members)))
+		cfg.Listen = inside.String()
+		if err := (netem.Door{Outside: at, Inside: inside, Delay: p.majorityTrip() / 2, Loss: p.plan.Network.Loss}).Open(ctx); err != nil {
+			return err
+		}
 	}
 	g, err := group.Open(cfg)
 	if err != nil {
@@ -74,6 +85,18 @@ func logSteps(ctx context.Context, g *group.Group) {
 	}
 }
 
+// majorityTrip is the round trip from the first leader to a majority. On one host, all members are so far apart.
+func (p *process) majorityTrip() time.Duration {
+	var trips []time.Duration
+	for _, node := range p.plan.Signers() {
+		if node != p.plan.Sequencer {
+			trips = append(trips, p.plan.Network.RTT(p.plan.Nodes[p.plan.Sequencer].Region, p.plan.Nodes[node].Region))
+		}
+	}
+	slices.Sort(trips)
+	return trips[len(trips)/2-1]
+}
+
 func (p *process) memberKey(node int) ed25519.PrivateKey {
 	seed := sha256.Sum256(fmt.Append(nil, "member ", p.Seed, node))
 	return ed25519.NewKeyFromSeed(seed[:])
@@ -101,15 +124,31 @@ func (p *process) found(ctx context.Context, g *group.Group) {
 	}
 }
 
+// build appends a payload at once, or if the chain is streamed, evenly until it is due.
+func (p *process) build(block *sequencer.Block, payload refchain.Payload, due time.Time) error {
+	if !p.plan.Chain.Stream {
+		err := block.Append(nil, payload.Writes...)
+		for _, transaction := range payload.Transactions {
+			err = errors.Join(err, block.Append(transaction))
+		}
+		return err
+	}
+	steps, from := payload.Steps(), time.Now()
+	for i, step := range steps {
+		known := min(float64(i+1)/float64(len(steps))/(1-p.plan.Chain.LateShare), 1)
+		time.Sleep(time.Until(from.Add(time.Duration(known * float64(due.Sub(from))))))
+		if err := block.Append(step.Transaction, step.Writes...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // fill builds a slot's block, and seals it on time. It does not wait for the commit.
 func (p *process) fill(ctx context.Context, s *sequencer.Sequencer, slot signer.Slot) error {
 	due, payload := p.Zero.Add(slot.At), slot.Payload()
 	block := s.Begin(ctx, due)
-	err := block.Append(nil, payload.Writes...)
-	for _, transaction := range payload.Transactions {
-		err = errors.Join(err, block.Append(transaction))
-	}
-	if err != nil {
+	if err := p.build(block, payload, due); err != nil {
 		return err
 	}
 	time.Sleep(time.Until(due))

@@ -46,7 +46,7 @@ type Options struct {
 	Dir string
 
 	// Hosts, for a run on many, are their addresses. Each takes the port given,
-	// for UDP and TCP, one after it for each of its nodes, and up to five before it for signers.
+	// for UDP and TCP, one after it for each of its nodes, and up to ten before it for signers.
 	Hosts []netip.AddrPort
 	Index int       // of this host
 	Start time.Time // of the warm-up; zero, on one host, is as soon as possible
