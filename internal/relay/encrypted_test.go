@@ -93,9 +93,9 @@ func TestANewLeadersNodePublishesAgainOnlyWhatTheRelayHadNotBrought(t *testing.T
 			if encrypt {
 				b = w.signEncrypted(large)
 			}
+			n.publishHeader(b) // as a standby, which has it before any chunk
 			n.stranger().supply(b.segments[0], 0, came)
 			w.run(5 * flight)
-			n.publishHeader(b) // as a standby
 			forget(roots...)
 			for _, s := range w.encrypted(b.Block).segments {
 				n.PublishSegment(s)
@@ -104,6 +104,29 @@ func TestANewLeadersNodePublishesAgainOnlyWhatTheRelayHadNotBrought(t *testing.T
 			if dealt := len(heardOf[*wire.Chunk](roots...)); (came < segment.Needed && dealt < segment.Needed) || (came == segment.Needed && dealt > 0) {
 				t.Errorf("encrypted: %v; after %d chunks had come, %d were dealt", encrypt, came, dealt)
 			}
+		}
+	}
+}
+
+func TestABlockIsNotPublishedAgainIfASegmentOfADescendantHasCome(t *testing.T) {
+	w := newWorld(t)
+	n := w.newNode()
+	roots := n.suppliers(8, flight)
+	w.run(interval)
+	blocks := []*block{w.sign(large), w.sign(large), w.sign(large, large)}
+	for _, b := range blocks {
+		n.publishHeader(b)
+	}
+	n.stranger().supply(blocks[2].segments[0], 0, segment.Needed)
+	w.run(5 * flight)
+	for i, b := range blocks {
+		forget(roots...)
+		for _, s := range w.encrypted(b.Block).segments {
+			n.PublishSegment(s)
+		}
+		w.run(5 * flight)
+		if dealt := len(heardOf[*wire.Chunk](roots...)); (dealt > 0) != (i == 2) {
+			t.Errorf("%d chunks of block %d were dealt", dealt, i+1)
 		}
 	}
 }

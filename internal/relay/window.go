@@ -462,10 +462,25 @@ func (w *window) holdWhole(pt *part, whole *segment.Segment) {
 	w.advance(pt.attempt)
 }
 
-// publish sends a segment on its way, unless the relay has brought it here already, or all of its block.
-// So a new leader can hand over its predecessor's last blocks, and only what is lacking travels again.
+// hasLeft reports that all of a block has left its publisher. It has if it has come here
+// whole, or if any segment of a descendant has, since each stripe leaves in order.
+func (w *window) hasLeft(block chain.Ref) bool {
+	left := make(map[chain.Ref]bool)
+	for _, a := range slices.Backward(w.attempts) {
+		if a.isWhole() {
+			left[a.header.Ref()] = true
+		}
+		if slices.ContainsFunc(a.parts, func(pt *part) bool { return pt.whole != nil }) || (a.header != nil && left[a.header.Ref()]) {
+			left[a.parent] = true
+		}
+	}
+	return left[block]
+}
+
+// publish sends a segment on its way, unless the relay has brought it here already, or its block has left another
+// publisher. So a new leader can hand over its predecessor's last blocks, and only what is lacking travels again.
 func (w *window) publish(s *segment.Segment) {
-	if old := w.replacedBy(s.Manifest); old != nil && old.isWhole() {
+	if a := cmp.Or(w.byID[s.Attempt], w.replacedBy(s.Manifest)); a != nil && a.header != nil && w.hasLeft(a.header.Ref()) {
 		return
 	}
 	pt := w.find(s.ID)
