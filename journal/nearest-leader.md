@@ -28,4 +28,7 @@ On real machines with slow processors, commits of full blocks rose from 170 ms t
 - **The far member's copy held up the next block's near one.** Copies that the soonest majority needs now interrupt the others, unless eight of those wait, which would slow a failover.
 - **A header waited until the leader's node had saved its parent.** It now leaves at its commit.
 
+The test of repairs had failed once on a starved machine. With six copies under the race detector on one core it failed 6 times of 6, also once it no longer counted heartbeats as blocks sent by TCP.
+A member waits for a repair only for the election timeout, which was 150 ms there, and then rightly turns to TCP. With 2 s all six pass.
+
 A member still saves entries one at a time, with two fsyncs each, in its log and again in its journal. A disk that needs over 50 ms for an fsync cannot keep up with ten blocks a second.

@@ -62,12 +62,10 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 Those that could have lost data or answered wrongly [have been tried](fates.md#sightings-that-were-settled-later). By reading, the rest cost only time.
 
 - Some alarms of [the last checks of every promise](last-check.md) were put down to load or to the rig only by inference.
-- A restored group once carried on from a block that only one node had. That node was then lost, and the group stopped with nothing to overrule ([the trial](trial-of-signers.md#what-remains)). It has no test, and the manual's cure, to restore again, was not run.
 - By reading, `Requeue.Save` leaves out the pool if finality removes only blocks that refused unwinds had saved. A sender with over 64 waiting transactions could then lose some.
 - With commits of seconds on a running chain, one withheld header kept a node refusing for all of the 30 s that were watched. Its own disk holds the refusal's clock, so that may have no end.
 - At a load of 300 on 32 cores, `p2p.TestFloodingPeersShareOneRateOfControlMessages` failed once under the race detector, and the jobs `tip` and `stale-tail` once each. All three were starved: the flood never reached the rate, a call met its limit of time, and a replay of 3 CPU seconds took 16 s. None allows for that.
-- `group.TestAParcelIsRepairedWithoutTCPAtAGivenRate` failed once under the race detector, beside nine other jobs on two cores. It was not traced. By reading, a starved member repairs no parcel in time, and rightly gets its blocks by TCP.
-- A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. A reading of `Close` found no cause. It waits without a limit for the disk, and for Raft's goroutines, of which one could hang if a write failed during `Close` itself. A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
+- A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. `Close` waits without a limit for the disk. A write that fails during it was suspected, but 300 such stops all ended (`TestCloseReturnsThoughAWriteFailsMeanwhile`). A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
 - In one catch-up amid a stall of 1.8 million blocks, a node of 32 MiB slowed from 4,200 blocks a second to 400.
 - Go's race detector can crash under `synctest` ([B1623](bugs/B1623-race-detector-crashes.md)). Only the tests that use `testmark.OnFakeClock` guard against that.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Two dials that cross are the likely cause, but it did not show in 92 more runs.

@@ -42,7 +42,7 @@ The judge once said that the tip lacked a settled block. It had taken that tip a
 ## What remains
 
 - A restart of a majority beside another signer's heavier branch takes that for a lost one, unless it lacks the settled block. The members cannot tell the two apart, and the manual now says so.
-- A restored group may carry on from a block that only one node has. If that node is lost before any peer has the block, the group stops, and names nothing to overrule. The manual says to restore again.
+- A restored group may carry on from a block that only one node has. If that node is lost before any peer has the block, the group stopped, and named nothing to overrule ([B3501](bugs/B3501-only-copy-is-lost.md), since fixed).
 - A lone signer that `28fb20fa` left on a lighter branch carries on from its node's heavier head, as that release does after a restart (by reading).
 
 ## The changed tests

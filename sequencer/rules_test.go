@@ -431,3 +431,30 @@ func TestARealGroupRotatesRevokesAndLeavesAWrongCertificate(t *testing.T) {
 	r.until("the watcher to certify with the new key", func() bool { return watcher.Certify(t.Context(), own, later) == nil })
 	r.until("the peer to finalize", func() bool { return r.peer.Status().Finalized == later })
 }
+
+func TestSignersGoOverToOtherRulesKeysAsTheyRestartWithTheNewFile(t *testing.T) {
+	withRules(t, func(g *fakeGroup, m *fakeMember) {
+		m.seal(1)
+		first := recordFor(7, 3, nextKey)
+		g.check(m.SubmitRules(g.Context(), first, false))
+		m.seal(3)
+		file := refchain.NewNetwork(1).Genesis
+		refchain.AddRules(file, 2)
+		again := *first
+		again.Number, again.Signatures = 1, nil
+		file, err := file.With(refchain.SignRecord(&again, 2))
+		g.check(err)
+		for _, next := range g.members {
+			next.ruled().genesis.Store(file)
+			next.restartUnder(file)
+			if confirms(5*time.Second, g.members...) == 0 {
+				g.Fatal("the chain does not go on:", m.obstacle())
+			}
+			time.Sleep(time.Second)
+		}
+		g.elect(m)
+		m.leads()
+		g.wantRefusal(m, recordFor(8, 3, nextKey), true, "rules keys")
+		g.check(m.SubmitRules(g.Context(), refchain.SignRecord(file.NextRecord(), 2), false))
+	})
+}

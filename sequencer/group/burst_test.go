@@ -80,13 +80,17 @@ func (l lossy) Read(p []byte) (int, error) {
 	}
 }
 
+// metered counts the bytes of writes of over some size.
 type metered struct {
 	net.Conn
 	written *atomic.Int64
+	over    int
 }
 
 func (m metered) Write(p []byte) (int, error) {
-	m.written.Add(int64(len(p)))
+	if len(p) > m.over {
+		m.written.Add(int64(len(p)))
+	}
 	return m.Conn.Write(p)
 }
 
@@ -152,18 +156,21 @@ func (c *cluster) takeUDPPort(m *machine) {
 	c.Cleanup(func() { socket.Close() })
 }
 
+// largestChatter exceeds any write of a handshake, a heartbeat or a survey. Those add up with the time that a test takes.
+const largestChatter = 2500
+
 // foundMetered returns a trial of whether some blocks reach all members without TCP.
 func (c *cluster) foundMetered() (withoutTCP func() bool) {
 	var written atomic.Int64
 	for _, m := range c.machines {
-		m.cfg.wrap = func(_ Member, conn net.Conn) net.Conn { return metered{conn, &written} }
+		m.cfg.wrap = func(_ Member, conn net.Conn) net.Conn { return metered{conn, &written, largestChatter} }
 	}
 	c.found()
 	return func() bool {
 		written.Store(0)
 		c.commit(6)
 		c.settle()
-		return written.Load() < int64(c.blockBytes)
+		return written.Load() == 0
 	}
 }
 
@@ -204,6 +211,7 @@ func wantParcelsRepaired(t *testing.T, edit func(*rate)) {
 			c, _ := newBurstingCluster(t, 3, someLosses)
 			c.keepSetting(edit)
 			for _, m := range c.machines {
+				m.cfg.Timeout = 2 * time.Second // which is also how long a member waits for a repair
 				m.cfg.wrapInbox = func(socket io.Reader) io.Reader { return secondCopies{socket, pieces, map[[nonceBytes]byte]bool{}} }
 			}
 			c.eventually("blocks reach every member without TCP", c.foundMetered())
@@ -219,7 +227,7 @@ func TestAStandbyWithoutDatagramsTakesItsConnectionOutOfSlowStart(t *testing.T) 
 	for _, m := range c.machines {
 		c.takeUDPPort(m)
 		written[m] = new(atomic.Int64)
-		m.cfg.wrap = func(_ Member, conn net.Conn) net.Conn { return metered{conn, written[m]} }
+		m.cfg.wrap = func(_ Member, conn net.Conn) net.Conn { return metered{conn, written[m], 0} }
 	}
 	c.found()
 	c.eventually("a standby has primed both", func() bool {
