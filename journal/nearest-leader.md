@@ -18,15 +18,19 @@ A leader passes the lead to a member whose reach is shorter by 15 ms and by a qu
 |---|---|
 | Compare measured commits | Only the leader has any, so each member would have to be tried. So a near member with a slow disk is still preferred |
 | Favour near members in the election | When one of two near members dies, the other two are equally far. The gain comes only when it is back |
-| A standby of three hands its node a block once it has saved it, since the leader has too | It would save a far leader half a round trip, by reasoning. But a second rule for what is committed is a risk, and the far leader is now temporary |
+| A standby of three hands its node a block once it has saved it, since the leader has too | It would save a far leader half a round trip, about what it misses its limit by. But the leader may have come back on an old disk while the message was on its way, and have learnt nothing of that block from the standby. It could then elect the third, and replace a published block. That needs a fence, and five members gain nothing (reasoned) |
 
 ## Queues in a commit
 
 On real machines with slow processors, commits of full blocks rose from 170 ms to a second and stayed there. Some step that is taken for one block at a time must have needed over 100 ms. Three such steps were changed, and `step_seconds` now shows the rest.
 
 - **The datagrams of a block** took a system call each, about 1,900 for two members. They now leave 16 at a time, and are read in batches.
-- **The far member's copy held up the next block's near one.** Copies that the soonest majority needs now interrupt the others, unless eight of those wait, which would slow a failover.
+- **A probe of the rate held up a block** for as long as 36 ms. A block now interrupts it.
 - **A header waited until the leader's node had saved its parent.** It now leaves at its commit.
+
+Letting the copy that the soonest majority needs interrupt the far member's was built too, in the commit "Return the lead to the nearest member, and keep a commit's steps from queueing", and taken out.
+On links of 250 Mbit/s the far member then fell behind, and the loss of a near leader cost 861 to 1,089 ms in eight trials, against 739 to 901 in four without it. A lasting overload would need that member to fall behind for good.
+With one busy core for all three members at that rate, the near medians were 111 to 130 ms before the batching, and 70 to 125 with it (two runs each).
 
 The test of repairs had failed once on a starved machine. With six copies under the race detector on one core it failed 6 times of 6, also once it no longer counted heartbeats as blocks sent by TCP.
 A member waits for a repair only for the election timeout, which was 150 ms there, and then rightly turns to TCP. With 2 s all six pass.

@@ -18,17 +18,14 @@ import (
 const (
 	// leastBurstBytes is what a new TCP connection sends at once. Smaller entries stay in Raft's messages.
 	leastBurstBytes = 14 << 10
-	// maxYielded is how many bursts may wait while those that a commit needs go first. More would slow a failover.
-	maxYielded = 8
 )
 
 // bursts sends large entries as parcels over UDP, at each member's rate. Raft's message then only names the parcel,
 // and the member's inbox puts the entry back. If that fails despite repairs, so does the message, and Raft sends it again.
 type bursts struct {
-	group  *Group
-	socket udp.Socket // nil if its port was taken
-	// Urgent are for the nearest members, which make a majority, and interrupt those in queue.
-	urgent, queue chan *burst
+	group         *Group
+	socket        udp.Socket  // nil if its port was taken
+	queue, probes chan *burst // the second wait for the first, even half-way
 	repairs       chan repair
 
 	mu        sync.Mutex
@@ -43,7 +40,6 @@ type receiver struct {
 	key      [32]byte
 	distance time.Duration // the quickest call to it
 	level    bool
-	needed   bool     // for the soonest majority
 	ahead    []*burst // that no message has named yet
 	kept     []*burst // for repairs
 
@@ -108,11 +104,8 @@ func (b *bursts) sendAhead(entry []byte, members roster) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	maps.DeleteFunc(b.receivers, func(_ string, r *receiver) bool { return members.index(r.member.String()) < 0 })
-	needed := members.majority() - 1
 	for _, r := range slices.SortedFunc(maps.Values(b.receivers), func(r, s *receiver) int { return cmp.Compare(r.distance, s.distance) }) {
-		if r.needed = r.level && needed > 0 && members.voters().index(r.member.String()) >= 0; r.needed {
-			needed--
-		} else if !r.level {
+		if !r.level {
 			continue
 		}
 		if begun := b.begin(r, entry); begun != nil {
@@ -124,7 +117,7 @@ func (b *bursts) sendAhead(entry []byte, members roster) {
 // begin returns nil if an entry is to go by TCP.
 func (b *bursts) begin(r *receiver, entry []byte) *burst {
 	if len(entry) >= leastBurstBytes && r.mbit > 0 {
-		if begun := r.newBurst(entry, r.mbit); b.enqueue(begun, r.needed) {
+		if begun := r.newBurst(entry, r.mbit); enqueue(b.queue, begun) {
 			r.kept = appendBounded(r.kept, begun)
 			return begun
 		}
@@ -132,11 +125,8 @@ func (b *bursts) begin(r *receiver, entry []byte) *burst {
 	return nil
 }
 
-func (b *bursts) enqueue(next *burst, urgent bool) bool {
-	queue := b.queue
-	if next.queuedAt = time.Now(); urgent {
-		queue = b.urgent
-	}
+func enqueue(queue chan<- *burst, next *burst) bool {
+	next.queuedAt = time.Now()
 	select {
 	case queue <- next:
 		return true
@@ -202,28 +192,24 @@ func (b *bursts) answered(id raft.ServerID, err error) {
 	}
 }
 
-// send returns once the member stops. Between two runs of datagrams it turns to a repair, for which a message is waiting, or to an urgent burst.
+// send returns once the member stops. Between two runs of datagrams it turns to a repair, for which a message is waiting, and from a probe to an entry.
 func (b *bursts) send() {
 	out := pacer{socket: b.socket, run: make([]byte, 0, runDatagrams*maxDatagram)}
-	var urgent, other *burst
+	var entry, probe *burst
 	for b.group.ctx.Err() == nil {
-		if urgent == nil && len(b.urgent) > 0 {
-			urgent = <-b.urgent
-		}
-		if other == nil && len(b.queue) > 0 {
-			other = <-b.queue
-		}
 		switch {
 		case len(b.repairs) > 0:
 			b.resend(&out, <-b.repairs)
-		case urgent != nil && len(b.queue) < maxYielded:
-			urgent = b.sendRun(&out, urgent)
-		case other != nil:
-			other = b.sendRun(&out, other)
+		case entry != nil:
+			entry = b.sendRun(&out, entry)
+		case len(b.queue) > 0:
+			entry = <-b.queue
+		case probe != nil:
+			probe = b.sendRun(&out, probe)
 		default:
 			select {
-			case urgent = <-b.urgent:
-			case other = <-b.queue:
+			case entry = <-b.queue:
+			case probe = <-b.probes:
 			case next := <-b.repairs:
 				b.resend(&out, next)
 			case <-b.group.ctx.Done():

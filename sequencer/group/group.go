@@ -258,7 +258,7 @@ func (g *Group) start() (err error) {
 func (g *Group) startBursts() {
 	g.bursts.group, g.bursts.queue, g.bursts.receivers = g, make(chan *burst, maxParcels), map[string]*receiver{}
 	g.inbox.completed, g.inbox.patience, g.inbox.bursts = make(chan struct{}), g.cfg.Timeout, &g.bursts
-	g.bursts.urgent, g.bursts.repairs = make(chan *burst, maxParcels), make(chan repair, maxParcels)
+	g.bursts.probes, g.bursts.repairs = make(chan *burst, maxParcels), make(chan repair, maxParcels)
 	socket, err := udp.Listen(net.UDPAddrFromAddrPort(g.links.listener.Addr().(*net.TCPAddr).AddrPort()))
 	if err != nil {
 		g.cfg.Log.Warn("cannot listen for the other members' datagrams, so blocks go by TCP, which adds lag", "error", err)

@@ -103,7 +103,7 @@ func (b *bursts) passes(to Member, probe *burst, roundTrip time.Duration) bool {
 		return false
 	}
 	defer conn.Close()
-	if !b.enqueue(probe, false) {
+	if !enqueue(b.probes, probe) {
 		return false
 	}
 	b.awaitSent(probe)
