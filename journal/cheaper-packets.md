@@ -53,8 +53,47 @@ The emulator also had a fault. Between two hosts it timed a packet from when the
 
 - **A raw sleep** was expected to halve a wake-up's cost, by sparing the poller's second thread. The poller wakes no second thread.
 - **GRO** could save part of the 3 ms in `recvmmsg`, but quic-go lends buffers of one packet.
-- **One goroutine for both sockets and the clock** would merge up to three wake-ups a tick, and allow GRO. It is the next thing to try.
-- Small blocks, an idle node and a reorg were not profiled, and the peak not after these changes.
+- Small blocks, an idle node and a reorg were not profiled.
+
+## A second look, on a cold state
+
+The aim was 6 ms a block outside the state, and 115 for the whole node with a block every 2 s. **Both are missed, and nothing was changed.** No cause that was found is worth more than 3% of a block.
+
+These are single runs of `bench/peak.sh`, on 8 cores of a virtual Zen 5 that nothing else used. The node had 12 neighbours, and its packets came one by one. The lines are from `perf record` by core.
+
+| ms a block | Every 2 s, on 100 Mbit/s | The peak |
+|---|---|---|
+| Go's scheduler, as sampled | 23 | 5.5 |
+| On the process's clock but in no sample, presumably waking an idle core | 47 | 8 |
+| The transport, AES and timers | 17 | 4.3 |
+| Packets in the kernel, with their delivery on loopback | 9.5 | 3.4 |
+| The relay, the stages and the rest | 9 | 3 |
+| Coding, hashing, joining and saving the block | 7.7 | 6.9 |
+| Go's collector; the scrub of blocks | 6.4; 4 | 1.1; 0.3 |
+| The state | 122 | 91 |
+| All, by the process's clock | 246 | 123 |
+
+So a thread's switch costs 25 to 50 µs there, and the count is the thing to cut. It was taken from the stack of every switch, in other runs.
+
+| Switches a block | Every 2 s | The peak | Their cause |
+|---|---|---|---|
+| The poller | 400 | 105 | 265 are ticks while a block arrives or leaves, 80 are other packets, and 60 the clock |
+| Naps of Go's monitor thread | 360 | 155 | blocking system calls, which are nearly all the state's. Each burst of them wakes it for a dozen naps |
+| Idle threads that are woken, or nap before they steal work | 480 | 110 | mostly the state's workers, once for each part of a block |
+| Waits for the disk | 120 | 85 | |
+
+| Idea | What it would gain | Why not |
+|---|---|---|
+| One goroutine for both sockets | 80 switches, or about 3 ms. That is one pair of runs, with a single socket standing in for it | QUIC's packets would need a hand-off, and a catch-up would lose its second reader |
+| A millisecond of timer slack for the monitor thread | 250 switches in two pairs of runs. The CPU was 124 and 147 ms against 141 and 130, so no gain was shown | It needs a privilege, and delays taking a processor back from a blocked call |
+| The reader fires the clock's timers | at most 60 switches | Other timers would be later |
+| No allocations in reading and sending | at most 2.6 ms, by the profile | It moves the calls' arguments into the socket, for 1% |
+| Pings and addresses in datagrams | about 6 ms, by the profile, soon after connecting | It changes the protocol |
+| Fewer passes over the state while a block is slow to arrive | perhaps 15 ms | Not tried |
+
+A tick completes less than one chunk on such a link, so the 265 cannot be cut without holding chunks back. They alone cost more than the 6 ms.
+
+**A wrong guess:** that hand-offs between the network's goroutines were the cost. They are about 60 a block. `perf record -p` misleads here, as it charged the scheduler 69 ms: it restarts its timer at every switch.
 
 ## The simulator's costs
 

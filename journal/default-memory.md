@@ -3,7 +3,7 @@
 **The problem.** `--memory` was 1 GiB on any machine. That gives a state of 300 GB 0.17% of its size, and its tree needs 2%. At that share a write took 2.9 reads and a block 300 ms, so default settings could not hold the peak.
 Even a budget that was set lost a third of a container, and `memory.high` was not read.
 
-**The decision.** The state says what it needs and what it can use (`statedb.Demand`), from its size alone. The node answers when the state opens, after each 512 MiB that it loads, and whenever the head moves. So a state that is being fetched or replayed gets more as it grows.
+**The decision.** The state says what it needs and what it can use (`statedb.Demand`), from its size alone. The node answers when the state opens, again and again while it loads, and whenever the head moves. So a state that is being fetched or replayed gets more as it grows.
 Only the state's share grows. The others stay those of 1 GiB, since they are bounds against attack and do not depend on the state.
 
 | | Of the keys and values | |
@@ -37,6 +37,5 @@ Their budgets can then exceed what is usable by those unused shares, which the s
 
 - The first GiB is taken without asking, as before. A machine needs that for each node.
 - A program that takes more than the spare memory within a second is quicker than the node. An idle chain gives no memory back.
-- A node that opens counts as holding 1 GiB, and replays its last checkpoint within that share before it asks again. Nodes that start together after a kill on a machine that has shrunk could take too much.
 - A replay from genesis gains from more memory than the tip does, and from a larger share for headers. That still takes `--memory`.
 - An embedded node grows only after `TuneRuntime`, as the rest of the process is not its own. A `GOMEMLIMIT` bounds the growth.
