@@ -36,7 +36,9 @@ const (
 )
 
 // usableBytes is how much of a machine or a container may go to budgets.
-func usableBytes(limit int64) int64 { return limit - max(min(limit/3, usualSpareBytes), limit/16) }
+func usableBytes(limit int64) int64 {
+	return limit - max(marginBytes, min(limit/3, usualSpareBytes), limit/16)
+}
 
 func (c *Config) readMemory() sysmem.Reading {
 	if read := seams.Of(c).Memory; read != nil {
@@ -53,7 +55,7 @@ func (c *Config) readMemory() sysmem.Reading {
 func (c *Config) fitMemory(allowed int64) (heapBytes int64) {
 	allowed = cmp.Or(allowed, math.MaxInt)
 	c.containerBytes = int(allowed)
-	c.MemoryBytes = int(min(int64(cmp.Or(c.MemoryBytes, DefaultMemoryBytes)), usableBytes(allowed), max(allowed-marginBytes, leastFittedBytes)))
+	c.MemoryBytes = int(min(int64(cmp.Or(c.MemoryBytes, DefaultMemoryBytes)), max(usableBytes(allowed), min(allowed/3*2, leastFittedBytes))))
 	return min(int64(c.MemoryBytes)+heapMarginBytes, allowed-min(allowed/5, usualSpareBytes/2))
 }
 
@@ -94,7 +96,7 @@ type stateMemory struct {
 	demand    statedb.Demand // the last
 	granted   int64
 	mostGrown int64
-	allowed   int64 // by the last reading
+	reading   sysmem.Reading
 	readAt    time.Time
 	heldThen  int64
 }
@@ -108,11 +110,9 @@ func (m *stateMemory) grant(d statedb.Demand) int64 {
 		return share
 	}
 	if time.Since(m.readAt) > readingTime || d.Held > m.heldThen+readingBytes {
-		// The other shares count whether or not they are used. Otherwise a small node would use less of its budget than a large one, and lose all to it.
-		claimed := budget + max(d.Held-share, 0)
-		m.allowed, m.readAt, m.heldThen = min(fairShare(m.cfg.readMemory(), claimed), m.cfg.mostBytes), time.Now(), d.Held
+		m.reading, m.readAt, m.heldThen = m.cfg.readMemory(), time.Now(), d.Held
 	}
-	growth := max(min(d.Wanted-share, m.allowed-budget), 0)
+	growth := min(d.Wanted, m.allowedWith(d.Held)) - share
 	// The heap's limit never falls, since the state takes some time to give memory back.
 	if growth > m.mostGrown && m.cfg.heapBytes > 0 {
 		m.mostGrown = growth
@@ -122,13 +122,20 @@ func (m *stateMemory) grant(d statedb.Demand) int64 {
 	return m.granted
 }
 
+// allowedWith is the most that the state may be given, by the last reading, once it holds so much. The other shares count whether or
+// not they are used. Otherwise a small node would use less of its budget than a large one, and lose all to it.
+func (m *stateMemory) allowedWith(held int64) int64 {
+	least, beside := int64(m.cfg.stateBytes()), m.besideTheState()
+	return max(min(fairShare(m.reading, beside+max(held, least)), m.cfg.mostBytes)-beside, least)
+}
+
 func (m *stateMemory) besideTheState() int64 { return int64(m.cfg.MemoryBytes - m.cfg.stateBytes()) }
 
-// shortage is zero unless the state has less than it needs.
+// shortage is zero unless the state has less than it needs, and would not get that by loading more.
 func (m *stateMemory) shortage() monitor.Shortage {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.granted >= m.demand.Needed {
+	if max(m.granted, m.allowedWith(m.demand.Needed)) >= m.demand.Needed {
 		return monitor.Shortage{}
 	}
 	budgetFor := func(state int64) int64 {

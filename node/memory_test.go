@@ -43,6 +43,25 @@ func TestTheDefaultBudgetFollowsTheStateWithinTheMachineAndItsCgroups(t *testing
 	}
 }
 
+func TestADefaultBudgetNeverGrowsIntoAContainersMargin(t *testing.T) {
+	for limit := int64(288 << 20); limit < 4*gib; limit += 1 << 20 {
+		m := growingMemory(func() sysmem.Reading {
+			return sysmem.Reading{Machine: sysmem.Pool{Limit: 64 * gib}, Groups: []sysmem.Pool{{Limit: limit}}}
+		})
+		m.cfg.fitMemory(limit)
+		if budget := m.besideTheState() + m.grant(demandOf(400*gib)); budget+marginBytes > limit {
+			t.Fatalf("in %d MiB the budget grows to %d", limit>>20, budget>>20)
+		}
+	}
+}
+
+func TestAStateThatHasYetToLoadIsNotShortWhileThereIsRoomForIt(t *testing.T) {
+	m := growingMemory(func() sysmem.Reading { return sysmem.Reading{Machine: sysmem.Pool{Limit: 64 * gib, Used: 20 * gib}} })
+	if demand := demandOf(400 * gib); m.grant(demand) >= demand.Needed || m.shortage().Needed > 0 {
+		t.Errorf("it has %d bytes, and lacks %+v", m.granted, m.shortage())
+	}
+}
+
 func TestTheBudgetsOfNodesThatShareAMachineFitInItAtEveryMomentAndEvenOut(t *testing.T) {
 	const limit, otherBytes, besideTheState = 64 * gib, 10 * gib, 300 << 20
 	held := []int64{0, gib, 2 * gib, 20 * gib}

@@ -745,6 +745,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3350](B3350-two-overruled-headers-stop-a-group.md) | A restored group named two headers in turn, however often they were overruled | fixed |
 | [B3351](B3351-refused-unwinds-in-pieces.md) | Refused unwinds that shared no block still had removed transactions dropped | fixed |
 | [B3400](B3400-swapped-with-garbage.md) | A file that was swapped with garbage of its length was deleted | fixed |
+| [B3420](B3420-growth-into-the-margin.md) | The default budget grew into a small container's margin | fixed |
 | [B3500](B3500-overruled-disowned-block-ends-the-doubt.md) | Giving up a disowned block ended a restored group's checks | fixed |
 | [B3501](B3501-only-copy-is-lost.md) | A restored group stopped for good once the only node with its last blocks was lost | fixed |
 | [B3560](B3560-useless-parts-put-off-the-salvage.md) | Useless parts kept a damaged node from its salvage, and from the tip | fixed |
