@@ -17,7 +17,7 @@ import (
 // query need not wait for a long step or a slow disk. Notifications have one more of
 // their own: they all come due at once, when a block has just left the cores idle.
 //
-// Invariant: a task waits only while its class is not admitted, or until the next turn ends.
+// Invariant: a task waits only while its class is not admitted.
 type scheduler struct {
 	mu                   sync.Mutex
 	workers              int
@@ -28,7 +28,6 @@ type scheduler struct {
 	// While the node is yielding, heavy work has used heavyUsed of heavyWhileYielding.
 	yielding  bool
 	heavyUsed time.Duration
-	sinceGap  time.Duration // of all turns; see releaseToSleep
 	sleeping  map[<-chan struct{}]*sleepers
 
 	root                                account
@@ -220,29 +219,7 @@ func (s *scheduler) stopSleeping(done <-chan struct{}, group *sleepers, leaf *ac
 func (s *scheduler) release(leaf *account, held time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.charge(leaf, held)
-	s.dispatch()
-}
-
-// releaseToSleep is release for a task that will not ask again at once.
-//
-// Go looks for input only when a core has nothing to run, or else every 10 ms. So while notifications have
-// the last core, about once a quantum one leaves its worker unused until the next turn ends.
-func (s *scheduler) releaseToSleep(leaf *account, held time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.charge(leaf, held)
-	if s.runningNotifications > 0 && s.running >= s.workers && s.sinceGap/time.Duration(s.workers) >= quantum {
-		s.sinceGap = 0
-		return
-	}
-	s.dispatch()
-}
-
-// charge ends a turn. The caller holds the lock.
-func (s *scheduler) charge(leaf *account, held time.Duration) {
 	class := leaf.class()
-	s.sinceGap += held
 	if s.isHeavy(class) {
 		s.heavyUsed += held
 	}
@@ -262,6 +239,7 @@ func (s *scheduler) charge(leaf *account, held time.Duration) {
 		}
 	}
 	s.count(class, -1)
+	s.dispatch()
 }
 
 // lend lets another have a task's worker, unless too many wait for the disk. Heavy work has a quarter of those places.

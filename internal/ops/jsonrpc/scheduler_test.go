@@ -233,22 +233,3 @@ func TestATaskThatIsGivenAWorkerAsItGivesUpKeepsIt(t *testing.T) {
 		}
 	})
 }
-
-func TestNotificationsThatHaveEveryCoreLeaveOneUnusedNowAndThenUntilTheNextTurnEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newScheduler(1)
-		first, second := s.notifications.newLeaf(), s.notifications.newLeaf()
-		s.acquire(first)
-		s.acquire(second)
-		for range 2 {
-			go s.acquire(s.notifications.newLeaf())
-		}
-		synctest.Wait()
-		s.releaseToSleep(first, quantum)
-		during := s.running
-		s.releaseToSleep(second, 2*quantum)
-		if during != 1 || s.running != 2 {
-			t.Errorf("%d ran in the gap, and %d after it", during, s.running)
-		}
-	})
-}

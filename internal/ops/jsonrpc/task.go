@@ -108,19 +108,14 @@ func (t *task) lap() time.Duration {
 }
 
 // leave gives up the worker, if the task has one.
-func (t *task) leave() { t.leaveBy((*scheduler).release) }
-
-// leaveToSleep is leave before a wait for news.
-func (t *task) leaveToSleep() { t.leaveBy((*scheduler).releaseToSleep) }
-
-func (t *task) leaveBy(release func(*scheduler, *account, time.Duration)) {
+func (t *task) leave() {
 	if t.since.IsZero() {
 		return
 	}
 	turn := t.lap()
 	t.since, t.excess = time.Time{}, false
 	t.worked += turn
-	release(t.conn.server.scheduler, t.account, turn)
+	t.conn.server.scheduler.release(t.account, turn)
 	if turn >= quantum {
 		t.account = t.heavy
 	}
@@ -231,7 +226,7 @@ func Wait(ctx context.Context, done <-chan struct{}) error {
 			return ctx.Err()
 		}
 	}
-	t.leaveToSleep()
+	t.leave()
 	t.conn.lasting.Add(1)
 	defer t.conn.lasting.Add(-1)
 	defer t.idle()()
@@ -256,7 +251,7 @@ func Await(ctx context.Context, done <-chan struct{}) error {
 	if t == nil {
 		return Wait(ctx, done)
 	}
-	t.leaveToSleep()
+	t.leave()
 	defer t.lap()
 	return t.conn.server.scheduler.acquireAfter(ctx, done, t.account)
 }
