@@ -42,15 +42,17 @@ The search for the fork, which only reads headers, is shared without a lock: eac
 | Groups, and undos from the history | not at the tip in 25 s, and 116 s of CPU | 0.74 s, and 3.0 | six cores |
 | Events that are due together share packets (`MSG_MORE`), and the status leaves out ages | 3.0 s of CPU | 1.9 | six cores |
 | A small undo stays with its event, and out of the shared cache | 22.4 s of CPU | 18.8 | 6,000 subscribers, two cores |
-| A core looks for input once a millisecond | 11 to 33 ms | being measured | queries at p99 |
+| A core is left idle once a millisecond | 6 to 10; 25 to 36 | 6 to 8; 25 to 27 | not kept. Queries at p99 in ms, in a reorg and in a restart, three runs each |
 | Hex by four bytes at a time | 286 ns for 200 bytes | 175 | not kept: a twenty-fifth of a wide crowd's CPU. "Spell hex four bytes at a time" is reverted |
 
-The first three rows are one run each. The fourth is needed because Go polls the network only when a core has nothing to run, or else every 10 ms, and notifications may have every core.
+The first three rows are one run each. The fourth was a wrong guess: Go polls the network only when a core has nothing to run, or else every 10 ms, and notifications may have every core.
+Its runs also had the third change. "Let a core look for input now and then while notifications have all of them" is reverted.
 
 [results/one-node.md](../results/one-node.md#subscribers) has the figures as they stand.
 
 ## What stands in the way
 
 - An event of a narrow filter costs 20 to 40 µs, most of it in waking its goroutine on a cold cache, in the kernel, and in reading a popular value again for each subscriber. So the time is in proportion to subscribers times blocks.
+- While a thousand subscribers connect to a restarted node, a few queries take about 30 ms in every run. The cause was not found. They may be those that need a new connection.
 - Slow readers who are spread over many blocks keep up to two workers reading diffs. A diff is checked by one hash, so no part of it can be read alone.
 - Nothing here was run on a state larger than memory. There a wide undo costs a read of the disk for each value that an earlier block wrote and the sweep has not moved.
