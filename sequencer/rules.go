@@ -65,6 +65,14 @@ func (c *Config) checkKeysFrom(genesis *chain.Genesis, height uint64) error {
 	return nil
 }
 
+// checkLaterKeys fails unless the signer has every key that the journal's rules record lists above a tip.
+func (s *Sequencer) checkLaterKeys(tip *chain.Header) error {
+	if s.journal.Record() == nil {
+		return nil
+	}
+	return s.cfg.checkKeysFrom(s.genesis(), tip.Height+1)
+}
+
 func (c commands) SubmitRules(ctx context.Context, r *chain.Record, force bool) error {
 	if err := c.next.locked(func() error { return c.commitRules(ctx, r, force, false) }); err != nil {
 		return err

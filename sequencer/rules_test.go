@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -211,6 +212,9 @@ func TestARecordIsRefusedUntilTheLeaderHasItsKey(t *testing.T) {
 		if standby := last(g.members); standby != m {
 			standby.leads()
 			g.wantError(standby.obstacle(), "lacks the key")
+			if g.elect(standby); standby.leads() {
+				g.Fatal("it leads, and must pass that on at the rotation")
+			}
 		}
 		g.wantNodesAt(m.seal(3))
 	})
@@ -457,4 +461,58 @@ func TestSignersGoOverToOtherRulesKeysAsTheyRestartWithTheNewFile(t *testing.T) 
 		g.wantRefusal(m, recordFor(8, 3, nextKey), true, "rules keys")
 		g.check(m.SubmitRules(g.Context(), refchain.SignRecord(file.NextRecord(), 2), false))
 	})
+}
+
+func TestAmidRandomFaultsAndTightRotationsNoConfirmedBlockIsVoided(t *testing.T) {
+	testmark.Slow(t)
+	for seed := range uint64(testmark.Seeds(12)) {
+		withRules(t, func(g *fakeGroup, _ *fakeMember) {
+			var confirmed sync.Map
+			var height atomic.Uint64
+			stops := map[*fakeMember]func(){}
+			note := func(b *seal.Sealed) {
+				confirmed.Store(b.Header.Ref(), b.Header)
+				height.Store(b.Header.Height)
+			}
+			for _, m := range g.members {
+				stops[m] = m.run(note)
+			}
+			random, rotations := rand.New(rand.NewPCG(seed, 1)), 0
+			for number := range uint64(60) {
+				m := g.members[random.IntN(len(g.members))]
+				faults := []*atomic.Bool{&m.unaware, &m.unsure, &m.mute, &m.node.down}
+				if i := random.IntN(len(faults) + 2); i < len(faults) {
+					faults[i].Store(true)
+					time.AfterFunc(time.Duration(random.IntN(1000))*time.Millisecond, func() { faults[i].Store(false) })
+				} else {
+					g.elect(m)
+				}
+				time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+				r := m.ruled().genesis.Load().NextRecord()
+				from := max(height.Load()+random.Uint64N(8), last(r.Sequencers).FromHeight+1)
+				r.Number, r.Sequencers = number+1, append(r.Sequencers, chain.Sequencer{FromHeight: from, PublicKey: refchain.Public([]ed25519.PrivateKey{nextKey, network.SequencerKey}[len(r.Sequencers)%2^1])})
+				if m.SubmitRules(g.Context(), refchain.SignRecord(r, 1), false) == nil {
+					rotations++
+				}
+			}
+			time.Sleep(10 * time.Second)
+			before := height.Load()
+			if time.Sleep(2 * time.Second); height.Load() < before+15 || rotations < 3 {
+				g.Errorf("seed %d: after %d rotations the chain has gone from block %d to %d", seed, rotations, before, height.Load())
+			}
+			for _, stop := range stops {
+				stop()
+			}
+			time.Sleep(time.Second)
+			for _, m := range g.members {
+				m.node.set(func() {
+					for ref, h := range confirmed.Range {
+						if m.node.blocks[ref.(chain.Ref)] == nil || m.ruled().genesis.Load().VerifyHeader(h.(*chain.Header)) != nil {
+							g.Fatalf("seed %d: block %s is lost or void", seed, ref)
+						}
+					}
+				})
+			}
+		})
+	}
 }
