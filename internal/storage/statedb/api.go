@@ -107,7 +107,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	groupEntries: 4, groupBytes: 2 << 10, bucketBytes: 5 << 10, extentBytes: 160 << 10, waitingLeaves: 384,
+	groupEntries: 4, groupBytes: 2 << 10, bucketBytes: 10 << 10, extentBytes: 160 << 10, waitingLeaves: 384,
 	taskEdits: 96, crowdEdits: 1 << 13, taskBytes: 1 << 20, residentLevels: 2 * recordLevels,
 	minFileBytes: 8 << 20, minSweepBytes: 1 << 20, minCheckpointBytes: 64 << 20, minRedoBytes: 4 << 20, tableLeaves: 64,
 	minSweepPerLeaf: 1280, maxSweepPerLeaf: 4096, manyHoles: 1 << 16,

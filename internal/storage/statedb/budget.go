@@ -110,7 +110,7 @@ const maxBucketScale = 4
 // bucketLimit keeps the buckets' hashes to a third of the tree, so that as a state grows, reads get longer before pages
 // have to leave memory. The sweep cuts every bucket afresh. Buckets are about two thirds full.
 func (b budget) bucketLimit(root totals) int {
-	fitting := root.extentBytes * int64(indexedBytes) * 3 / 2 / (b.treeBytes()*2/3 + 1)
+	fitting := root.extentBytes * int64(indexedBytes) * 3 / 2 / (b.treeBytes()/3 + 1)
 	return int(min(max(fitting, int64(b.bucketBytes)), int64(maxBucketScale*b.bucketBytes)))
 }
 
