@@ -1,8 +1,104 @@
 # Keeping the disk busy with blocks, and upkeep out of their way
 
-This is the fourth round of speed work on [the swept store](swept-state.md). It changes no format.
+This is the fourth round of speed work on [the swept store](swept-state.md). It changes no format. A cold block now takes about as long as the disk needs for its reads.
+Its CPU and its writing still miss their limits, and [the layout is why](#what-stands-in-the-way).
+
+All figures are real, and of the store alone unless they say otherwise. The state has 6 GB of keys and values, with the share of memory that 300 GB gets on 16, on eight cores of a virtual Zen 5.
+A *trial* is one run with seed 1 on a machine that eight others kept at a load of 30 to 70, while nothing else was meant to use the disk. That gave 67,000 to 90,000 reads of a bucket's size a second, from one minute to the next.
+Trust a trial's counts, and not its times below a fifth. Wherever two builds ran the same blocks, their roots were equal.
 
 ## The problem
 
 A cold node lost the peak, a full block every 100 ms, while it used 2.3 of 8 cores. Of each 100 ms the lock on changes was held for 85: 60 for the block, and 22 for the sweep.
 The disk needs about 40 for a block's 3,700 reads. A node that had been away applied 9 blocks a second on a slow disk, so it never returned.
+
+## Before and after
+
+@BENCH@
+
+## What each change gained
+
+These are trials, each beside the build before it.
+
+| Change | Gain alone |
+|---|---|
+| The sweep reads, merges and writes beside the lock. Upkeep waits while a block is applied. Four workers read, and not two, into huge pages | a block at the peak from 57 ms to 52, and its p99 from 84 to 68. Waking threads from 14 ms to 8. An earlier prototype had the parts apart: the reads gave 60 to 47.5 ms, half of it by the huge pages, and the sweep alone *lost*, 75 against 66, since it then took the disk from the block |
+| A backlog rests the sweep | with the above, 120 full blocks from 52,000 to 62,000 writes a second. While it rests, a block writes 2.8 MB and not 8.7 |
+| Runs: sixteen subtrees each go through up to 64 blocks without waiting for the others | blocks of 500 writes from 51,000 to 72,000 writes a second. Full blocks that rest throughout reach 81,000 |
+| A pass that sweeps reads its values ahead, as the background did | final blocks in memory from 1.76 reads a write to 0.99, and from 45,000 writes a second to 70,000 |
+| A cold backlog is spilled from a thirtieth of the state, not an eighth | at that size 0.06 reads a write, and 116,000 to 148,000 writes a second against those 70,000 |
+| The node gathers final blocks for as long as a spill takes | by arithmetic, 12 hours of the fast chain at 300 GB are one spill and not two: 25 minutes against 38. Tested only on a fake clock |
+| History is written past the page cache; a block waits for upkeep before it is applied, not after; stored pages are swept beside the lock; a shard is saved a megabyte at a time | not measured apart |
+
+**The sweep beside the lock.** A step copies the pages that are due, and rewrites them with no lock. Under the lock, each takes over the leaves that came meanwhile.
+A page is rewritten again under the lock if a reorg took some of its leaves away, or if it has new leaves and was cut differently. So is one that splits at a marked depth: history's floors
+assume that a block's tables lie after those of the block before, and a table that was logged ahead could have been deleted while it was needed.
+
+**Bursts.** Reading values ahead, merging history and checkpoints all grow with the state. I had meant to give each a share of every block. One rule does instead: each asks before every megabyte, and waits
+while a block is being applied. After 200 ms without a gap they share the disk, or a backlog would starve them. A caller of `Flush` or `Close` ends the waiting.
+
+**The depth of reads** is the number of workers, each with one batch of about 60. It rises while a batch takes under 1.5 ms, or less than its hashing, and falls while it takes over 3. It settled at 3.7 here.
+
+| Workers | A block, median ms | A batch waits, ms | CPU a block, ms |
+|---|---|---|---|
+| 2 | 57, 61 | 1.2 | 89, 93 |
+| **4** | 48, 50, 51 | 2.1 | 97 to 103 |
+| 6 | 55 | 4.0 | 122 |
+| 8 | 54 | 4.9 | 129 |
+
+`fio` needed 47 ms for as many reads just before the first of those. A thread that sleeps longer also computes more slowly: the same task took 0.6 ms with two workers, and 1.2 with eight.
+
+**The rest** borrows the memory between the tree's usual size and its limit, a sixteenth of the budget, and stops at 60% of that. By arithmetic that is 8 million writes at 300 GB, or over three minutes of the peak. Here it is about 50 blocks.
+A rest leaves every page with as many new leaves, where the sweep usually finds twice the mean. So its pace rises with the reserve in use, to double at that point. Without that, a state that had just been fetched would overshoot its room by a quarter.
+
+## Tried, and not kept
+
+| | Result |
+|---|---|
+| Buckets of 5 KiB ("Halve the buckets, so that a write reads half the bytes", and its revert) | 24 MB read a block against 35, and 44 ms against 50, on a disk that was a tenth quicker at the time. But their hashes take memory from the leaves: 10.9 MB written against 8.2 |
+| Reading only a part of a bucket | Not built. A write needs the index, its own group, and the groups of the two or so leaves that wait there. Two reads cost more than one long one: this disk takes about 8.4 µs a read and 0.65 a KB. With the index in the middle, 40% of writes could read one half, which saves 18% of the bytes and 7% of the time |
+| Two threads that each submit the next batch before they hash the last | Not built. The row for two workers above bounds the gain at 9 ms. Four workers held to two cores gained 0 to 5 |
+| Leaving the zeros out of history's tables | Not built. It would save a third of them, 0.45 MB a block here, for a new format |
+
+## Wrong guesses, and what broke
+
+- That the disk idled between batches, since they end together. It did not: a block was within 4 to 10% of `fio`, which had itself slowed from the 110,000 reads a second that it gives for 1 KiB.
+- The first rest forgave a block's debt afterwards. A window pays and adds debt in one pass, so windows never rested.
+- The rest moved files about, and a test then swapped two that showed [B3400](bugs/B3400-swapped-with-garbage.md).
+- It also changed a state under a test of wrong roots, and showed that blaming a block read a bucket for each of its 150,000 tiny writes. Neighbours now share one.
+- Upkeep's pause of 1 ms after a block was also taken inside `Close`, which a test on a fake clock noticed.
+
+## The budget
+
+@BUDGET@
+
+## What stands in the way
+
+**Time is the disk's.** A write takes one read, since the hashes beside its path do not fit in memory: they would be 75 GB at 300. The last byte to an answer can only be 45 ms if the disk gives 90,000 such reads a second, or the block takes some time to arrive.
+A backlog above finality has the same bound, and pays for the sweep once the reserve is gone.
+
+**CPU and writing are the layout's.** No line above is large, and each is what the design asks for. So I ran the prototype that changes its tree in place again, on the same machine and disk:
+
+| A cold full block, trials | This store | The prototype |
+|---|---|---|
+| CPU, ms | 97 to 103 | 32 to 34, on one thread |
+| Read; written, MB | 36; 8.7 | 11.5; 4.0 |
+| Median time, ms | 48 to 51 | 42 to 44 |
+| Inner nodes hashed, beside the sweep | about 200,000 | 107,000 |
+
+Its roots were the product's over 700 blocks. It is flattered: it had 3 GB of state and no cgroup, and it has no checkpoints, no history on disk, no readers beside the writer, no collection of dead values and no defence against ground keys.
+Those would add about 20 ms and 3.5 MB, by their lines above. So a whole store like it might take 55 ms and 7.5 MB, and a node 80 and 8.5. It would be no quicker. That was too much to build and migrate soundly in this round.
+
+Its two ideas can be taken one at a time:
+
+1. **Change the tree in place**, with no change on disk. Keep the hashes above the buckets in flat arrays, and each bucket's waiting leaves in a list, so that a write copies nothing and hashes only its own path. That is worth about 25 ms, by the lines for the tree, its collector and half of the describing.
+   The cost is that a version is no longer a pointer. A block's new hashes and leaves must be an overlay until its root is checked, and readers, branches and checkpoints must look through the overlays or the undo of later blocks. Inner hashes for every bucket also take 1.5 GB more at 300, which is a quarter more sweeping.
+2. **Keep only leaves in the buckets**, and values in a log. A write then reads 3 KB and hashes no stored entry, and the sweep moves 56 bytes a key and not 150, without reading any value. That is worth about 20 ms and 2 MB.
+   The cost is a second read for a cold query, a random read for each key of a snapshot unless values are logged by prefix, and a cleaner for dead values, which gives some of the writing back. The sweep could migrate it a page at a time, with a flag in each page, so a power cut would need nothing new.
+
+I would take the first. The second slows queries, which already cost a node more than its blocks do.
+
+## Tests
+
+`TestAStepOfTheSweepMayOutlastBlocksReorgsAndImports` leads a store through random lives while each step waits, written, for later events. Runs are used with any number of workers, so every older test goes through them too.
+@TESTS@

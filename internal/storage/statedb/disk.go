@@ -279,13 +279,23 @@ type arena struct {
 	reads []read
 	// waiter is that of the query whose memory this is, or nil.
 	waiter Waiter
+
+	// A block that is better than others is used first, and another is kept for what does not fit there.
+	best, other []byte
 }
 
-func (a *arena) reset() { a.used = 0 }
+func (a *arena) reset() {
+	if a.used = 0; a.best != nil && unsafe.SliceData(a.block) != unsafe.SliceData(a.best) {
+		a.block, a.other = a.best, a.block
+	}
+}
 
 func (a *arena) take(size, align int) []byte {
 	if a.used+size+align > len(a.block) {
-		a.block, a.used = make([]byte, max(len(a.block)*3/2, 2*(size+align))), 0
+		if len(a.other) < size+align {
+			a.other = make([]byte, max(len(a.block)*3/2, 2*(size+align)))
+		}
+		a.block, a.other, a.used = a.other, nil, 0
 	}
 	a.used += int(-uintptr(unsafe.Pointer(&a.block[a.used])) & uintptr(align-1))
 	a.used += size

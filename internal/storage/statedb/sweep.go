@@ -32,6 +32,9 @@ func (l *limits) sweepStep() int64 { return 32 * l.minSweepBytes }
 // planSweep is called with the lock. It returns nil if nothing is due.
 func (w *writer) planSweep(v *version) *sweep {
 	oldest, due := v.oldest[extentLog], min(v.SweepDebt, w.limits.sweepStep())
+	if w.versions.firstDamage() != nil { // a step that meets it is written in vain, after every block
+		due = min(due, 4*w.limits.minSweepBytes)
+	}
 	if due < w.limits.minSweepBytes || oldest == noAddress {
 		return nil
 	}
@@ -120,9 +123,9 @@ func (w *writer) endSweep(s *sweep) {
 	}
 }
 
-// awaitSweep is called without the lock. It leaves the disk to the sweep while that is late.
+// awaitSweep returns once the step that is under way has ended. It is called without the lock.
 func (w *writer) awaitSweep() {
-	if s := w.sweeping.Load(); s != nil && w.late(w.tip()) > 0 {
+	if s := w.sweeping.Load(); s != nil {
 		<-s.ended
 	}
 }
@@ -140,7 +143,7 @@ func (w *writer) overdue(v *version, writes int) int64 {
 	if v.isBranch && w.logs[extentLog].diskBytes()-v.forkExtentBytes > w.freeBytes.Load() {
 		return 0
 	}
-	if !v.isBranch && w.sweeping.Load() != nil && !w.inline { // the same pages would be written twice; see awaitSweep
+	if !v.isBranch && w.sweeping.Load() != nil && !w.inline { // the same pages would be written twice; see holdBack
 		return 0
 	}
 	late := w.late(v)

@@ -108,19 +108,19 @@ func (u *upkeep) stop() {
 // holdBack makes the writer wait if the sweep or checkpoints have fallen behind, or if there is no room to copy
 // more of the tree that one holds, as there never is for a window.
 func (u *upkeep) holdBack(window bool) error {
+	w := u.store.writer
+	if !u.inline && (window || w.late(w.tip()) > 0) { // a step from before a window would keep all the old files
+		w.awaitSweep()
+	}
 	if overdue := u.store.checkpointer.overdue(); overdue >= 3 || overdue >= 1 && window {
 		if err := u.store.Flush(); err != nil {
 			return err
 		}
 	}
-	w := u.store.writer
 	if w.heap.liveBytes.Load() > w.budget.versionBytes() {
 		done := w.precedence.hurry()
 		u.store.checkpointer.awaitTree()
 		done()
-	}
-	if !u.inline {
-		w.awaitSweep()
 	}
 	return nil
 }

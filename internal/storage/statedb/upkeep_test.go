@@ -1,6 +1,7 @@
 package statedb
 
 import (
+	"bytes"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -98,4 +99,26 @@ type countedFile struct {
 func (f countedFile) ReadAt(b []byte, offset int64) (int, error) {
 	f.reads.Add(1)
 	return f.File.ReadAt(b, offset)
+}
+
+func TestAnArenaNeverGivesTheSameBytesTwiceAndReturnsToItsBestBlock(t *testing.T) {
+	random, a := seeded(1), arena{best: make([]byte, 100)}
+	for range 200 {
+		a.reset()
+		taken := [][]byte{a.take(10, 1)}
+		if &taken[0][0] != &a.best[0] {
+			t.Fatal("it began elsewhere")
+		}
+		for range random.IntN(8) {
+			taken = append(taken, a.take(1+random.IntN(300), 8))
+		}
+		for i, b := range taken {
+			copy(b, bytes.Repeat([]byte{byte(i)}, len(b)))
+		}
+		for i, b := range taken {
+			if bytes.Count(b, []byte{byte(i)}) != len(b) {
+				t.Fatal("two takes overlap")
+			}
+		}
+	}
 }

@@ -56,7 +56,7 @@ func (ws *workers) useHugePages(bytes int64) {
 	space := hugepages.Make(count * readSpaceBytes)
 	give := func(w *worker) {
 		if len(space) > 0 {
-			w.space, space = arena{block: space[:readSpaceBytes]}, space[readSpaceBytes:]
+			w.space, space = arena{best: space[:readSpaceBytes]}, space[readSpaceBytes:]
 		}
 	}
 	give(ws.own)
