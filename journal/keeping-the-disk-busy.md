@@ -14,7 +14,10 @@ The disk needs about 40 for a block's 3,700 reads. A node that had been away app
 
 ## Before and after
 
-@BENCH@
+| A block at the peak, one trial each, in turn | Before | After |
+|---|---|---|
+| Median; p99, ms | 59; 76 | 49; 59 |
+| The same with two thirds of the memory, so that some pages are stored | 76; 198 | 54; 124 |
 
 ## What each change gained
 
@@ -70,7 +73,28 @@ A rest leaves every page with as many new leaves, where the sweep usually finds 
 
 ## The budget
 
-@BUDGET@
+One trial each of 150 full blocks, one every 100 ms, by `perf record` of the eight cores, with the kernel. The process's own clock gave 122 and 108 ms under `perf`. Bounds are arithmetic.
+
+| CPU a block, ms | Before | After | Bound |
+|---|---|---|---|
+| Submitting and awaiting reads | 25.7 | 25.2 | 17 |
+| Walking and copying the tree | 23.3 | 21.2 | 1 |
+| The sweep, with its values and its writing | 14.9 | 13.6 | 0 |
+| Describing hashes; buckets' checksums | 14.7 | 11.4 | 0 |
+| Hashing | 11.0 | 10.2 | 3 |
+| History, values, and merging tables | 8.0 | 6.6 | 0.5 |
+| Checkpoints; both collectors | 6.1 | 5.8 | 0 |
+| Waking threads, and the rest | 7.0 | 4.4 | 0 |
+| **All** | **111** | **98** | 21.5 |
+
+Writing at the tip has not changed. It follows the memory. This is a whole node with default settings, in one trial of 200 blocks:
+
+| Written a block, MB | Sweep | History | Pages and mirror | Values | The block | All |
+|---|---|---|---|---|---|---|
+| Now | 5.25 | 1.2 | 1.2 | 0.6 | 1.1 | **9.4** |
+| Bound | 0 | 0 | 0 | 0.55 | 1.05 | 1.6 |
+
+The limits for a whole node are 80 ms and 8 MB. Both are missed by the store's lines alone.
 
 ## What stands in the way
 
@@ -101,4 +125,6 @@ I would take the first. The second slows queries, which already cost a node more
 ## Tests
 
 `TestAStepOfTheSweepMayOutlastBlocksReorgsAndImports` leads a store through random lives while each step waits, written, for later events. Runs are used with any number of workers, so every older test goes through them too.
-@TESTS@
+Those lives, the harmed files, the hostile chains and the runs passed on 40 more seeds from 6540001.
+`store_storm.py` ran for 150 s with three nodes (seed 65401): 1,325 blocks, 71 reorgs, 89 starts and 191,000 values, none wrong. It reported three failed saves, which were of nodes that rightly said that they had no final state yet.
+Its states are small, so the storm did not read or write past the page cache.
