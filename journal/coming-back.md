@@ -40,7 +40,7 @@ The waits of a *damaged* state still grow with its size, though no longer in dou
 
 One run each, with 1 GB of state in memory-backed files, on three cores of a busy machine. So they show waits and bytes, and nothing of a disk. The chains were made by `bench/scale`.
 
-In the first four, one hour is a minute: the server uploads 19 MB/s, and a block has 200 KB.
+In the first five, one hour is a minute: the server uploads 19 MB/s, and a block has 200 KB.
 
 | Case | Before | Now |
 |---|---|---|
@@ -48,6 +48,7 @@ In the first four, one hour is a minute: the server uploads 19 MB/s, and a block
 | The same, and an archive comes 18 s after the start | | 33 s and 0.49 GB. It gave up the download at a tenth, and replayed |
 | The same with no archive, killed 12 times at random | | live, and no kill cost a part of the download |
 | A joiner that is killed after 45 s for 85 s, beside default history | | live 36 s later, with 0.64 GB more: no second download |
+| The same joiner, beside a server that keeps 72 s | 306 s in all | 231 s in all: 30 of waiting, and the state again, since nobody has the blocks |
 | Twelve hours, with default settings on both sides: 54,000 blocks that are 56/300 of the state | no block in 80 s, when the run was ended | 8.5 s and 0.21 GB, with no state fetched |
 
 ## Slices
