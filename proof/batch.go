@@ -3,6 +3,7 @@ package proof
 import (
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/batchhash"
@@ -11,9 +12,13 @@ import (
 // batcher does the work of LeafOf and SubtreeHash for the thousands of keys of a chunk, in a third of the time.
 type batcher struct {
 	batch  batchhash.Batch
+	leaves []Leaf
 	hashes []chain.Hash // the first is that of the empty subtree
 	levels [][]innerJob // by depth
 }
+
+// leafBatchers keep the room for a chunk's leaves, which is half of its size.
+var leafBatchers = sync.Pool{New: func() any { return new(batcher) }}
 
 type innerJob struct{ out, left, right int32 }
 
@@ -24,7 +29,8 @@ func EntriesHash(entries []byte, count, depth int) chain.Hash {
 }
 
 func (b *batcher) leavesOf(entries []byte, count int) []Leaf {
-	leaves, i := make([]Leaf, count), 0
+	b.leaves = slices.Grow(b.leaves[:0], count)
+	leaves, i := b.leaves[:count], 0
 	for w := range chain.WritesOf(entries) {
 		b.batch.Add((*[32]byte)(&leaves[i].Path), w.Key)
 		b.batch.Add((*[32]byte)(&leaves[i].Hash), w.Value)

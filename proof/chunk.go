@@ -60,6 +60,7 @@ func (c *Chunk) Verify(root chain.Hash) error {
 
 // VerifyWith is Verify for a store that keeps the hashes inside the chunk. It gives subtreeHash the entries'
 // leaves, once they are known to be in order and to belong, and that must return their SubtreeHash at the depth of the last sibling.
+// It must not keep them.
 func (c *Chunk) VerifyWith(root chain.Hash, subtreeHash func([]Leaf) chain.Hash) error {
 	fail := func(why string) error { return fmt.Errorf("chunk %s: %s: %w", c.Prefix, why, ErrUnproved) }
 	if !c.Prefix.Valid() || len(c.Siblings) > int(c.Prefix.Len) {
@@ -76,7 +77,8 @@ func (c *Chunk) VerifyWith(root chain.Hash, subtreeHash func([]Leaf) chain.Hash)
 	if size != len(c.Entries) || (subtree != c.Prefix && count > 1) {
 		return fail("malformed entries")
 	}
-	var b batcher
+	b := leafBatchers.Get().(*batcher)
+	defer leafBatchers.Put(b)
 	leaves := b.leavesOf(c.Entries, count)
 	for i := range leaves {
 		if !subtree.Holds(&leaves[i].Path) {
