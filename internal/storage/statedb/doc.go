@@ -39,7 +39,7 @@
 // # How it is saved
 //
 // A pass also lists its changes to the pages (redo.go). A checkpoint writes those as one delta for each 256th of the tree, and
-// writes the oldest few of these shards whole (savedtree.go). Open applies the deltas, and reads no bucket (replay.go).
+// writes whole a few shards that have just been swept (savedtree.go). Open applies the deltas, and reads no bucket (replay.go).
 //
 // # How it is checked
 //
