@@ -16,6 +16,7 @@ type speculation struct {
 	head    *version
 	attempt uint64
 	values  map[string][]byte // the latest of each key; nil deletes it
+	swept   bool
 }
 
 // Speculate applies encoded writes out of sight, so that Apply has only the rest of the next block to do.
@@ -31,7 +32,7 @@ func (s *Store) Speculate(attempt uint64, writes ...[]byte) {
 			return nil
 		}
 		if sp == nil || sp.attempt != attempt {
-			sp = &speculation{draft{next: head}, head, attempt, map[string][]byte{}}
+			sp = &speculation{draft{next: head}, head, attempt, map[string][]byte{}, false}
 		}
 		for _, run := range writes {
 			for write := range chain.WritesOf(run) {
@@ -65,6 +66,7 @@ func (w *writer) finishSpeculation(v *version, diff *chain.Diff) (_ draft, ok bo
 	if unmet > 0 {
 		return draft{}, false
 	}
+	w.sweptDraft = false
 	d, err := w.write(sp.draft, rest)
 	return d, err == nil
 }

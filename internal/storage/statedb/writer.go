@@ -41,6 +41,7 @@ type writer struct {
 	times       taskTimes
 	readers     int          // see depth.go
 	speculation *speculation // may be nil
+	sweptDraft  bool         // a speculation has been swept since one last became a block
 	reclaims    uint64       // counts reclaimExtents, which may remove what a step of the sweep has written
 	awaited     []*awaitedLoss
 }
@@ -254,16 +255,27 @@ func (w *writer) opened(v *version) (*version, error) {
 }
 
 // tidy is upkeep's turn at the lock. It puts a step of the sweep in the tree, unless that is nil, and plans the next if one is due.
-// If the next block has been begun it works on that, as the head will not be built on.
+// If the next block has been begun it works on that, as the head will not be built on. But a chain whose attempts
+// are abandoned would then fill the disk, so until one is used again, a step that ends gives up the speculation.
 func (w *writer) tidy(done *sweep) (next *sweep, err error) {
 	defer w.endSweep(done)
 	err = w.locked(func(head *version, final uint64) (err error) {
-		v := head
-		if w.speculation != nil {
+		v, sp := head, w.speculation
+		if sp != nil && w.sweptDraft && !sp.swept { // the last that was swept has been lost, so the head is
+			if sp = nil; done != nil {
+				w.speculation = nil
+			}
+		}
+		if sp != nil {
+			sp.swept, w.sweptDraft = sp.swept || done != nil, w.sweptDraft || done != nil
 			v = w.speculation.next
 			w.tidiedDraft.Store(true)
 		}
 		if v.Importing != nil {
+			return nil
+		}
+		if sp != w.speculation { // the head must stay as that began
+			next = w.planSweep(v)
 			return nil
 		}
 		if v, err = w.loaded(v, growStep); err != nil {
