@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -137,10 +138,20 @@ func (p *publisher) resend() {
 	ctx, cancel := context.WithTimeout(context.Background(), segmentTimeout) // since later blocks wait for it
 	p.resent = p.s.streams.start(ctx, new(stream), func(ctx context.Context) bool {
 		defer cancel()
-		for _, ref := range slices.Backward(recent) {
-			if block, _ := p.s.journal.Block(ref); block != nil && ctx.Err() == nil {
-				p.s.submitSegments(ctx, p.s.segmentsOf(ctx, block))
-			}
+		var signing sync.WaitGroup // all at once, since the first new block waits for the last
+		defer signing.Wait()
+		signed := make([]chan []*segment.Segment, len(recent))
+		for i, ref := range slices.Backward(recent) {
+			signed[i] = make(chan []*segment.Segment, 1)
+			signing.Go(func() {
+				defer close(signed[i])
+				if block, _ := p.s.journal.Block(ref); block != nil {
+					signed[i] <- p.s.segmentsOf(ctx, block)
+				}
+			})
+		}
+		for _, segments := range slices.Backward(signed) {
+			p.s.submitSegments(ctx, <-segments)
 		}
 		return true
 	})
