@@ -15,7 +15,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [relay-worlds.md](relay-worlds.md) | Why the relay failed on random worlds: shared bottlenecks, thin publishers and thin uplinks, and how little its constants matter |
 | [critical-paths.md](critical-paths.md) | Where the slowest deliveries of large blocks lose their time: probes that overflow, downlinks that are underestimated, far roots and false spares |
 | [tails.md](tails.md) | Why light chains had long tails: too few spare stripes under loss, and nodes whose uplinks fail |
-| [rules-record.md](rules-record.md) | Changing keys with no restart: the rules, a model that searches them, and five holes. It is not built yet |
+| [rules-record.md](rules-record.md) | Changing keys with no restart: the rules, a model that searches them, five holes, and how a running node takes a record |
 | [group-member.md](group-member.md) | A signer in a group: the high-water mark, hot standbys, passing the lead, and why the roll call went |
 | [signing-rules.md](signing-rules.md) | Why each block outweighs, how finality is settled in the journal, what an operator may overrule, and how a group takes up new kinds of entry |
 | [nearest-leader.md](nearest-leader.md) | How the lead returns to a near member, and what keeps a commit from queueing |

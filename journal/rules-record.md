@@ -1,6 +1,6 @@
-# The rules record, before it is built
+# The rules record
 
-Keys should change with no restart. The plan is a numbered record, signed by cold keys, that nodes pass on. **None of it is built yet.** This page has its rules, the holes that were found in them, and what closes each.
+Keys should change with no restart. They do so by a numbered record, signed by cold keys, that nodes pass on. This page has its rules, the holes that were found in them before any code was written, and [how the node was built](#how-a-node-takes-one). [The runbook](../docs/keys.md) is for operators.
 
 ## The rules
 
@@ -52,3 +52,52 @@ My first cure for the old file in hole 4 was a rule of its own, which refused su
 - **A member that lacks the next key must not lead,** or a failover stops the chain.
 
 Two limits stay. A node whose only source is the thief cannot know of the record. And a retired finality key can make a node that lacks the record finalize an unwound block, after which it halts.
+
+## How a node takes one
+
+Rule 4 says that taking a record equals a start. Three ways were weighed, and only the last was built.
+
+| | For | Against |
+|---|---|---|
+| Close and open the whole node | exactly a start | Every node loses its connections, relay trees and subscribers at the same moment, and reads its state cold |
+| Void blocks inside the running stages | no pause | A second copy of all that a start does about keys, runs, marks and the state |
+| **Stop only the stages, and make them again** on the open store, state and view | The start's code is the only code. Connections and subscribers stay | The relay and the fetcher must each forget what they knew of void headers. The state is not opened again, so what it remembers of its opening is old |
+
+A record that voids nothing skips even that: the stages only change their keys. That is so if no header at or above the first changed height is saved, named by the high-water mark, or has been offered.
+For a new finality key it is so if the node has applied every final block, or the new certificate vouches for it. My first rule asked that they be *finalized*, which lags by a commit. With a certificate for each block, nodes then started again and refused queries.
+
+**Nobody dials again.** A node sends the record to every peer, and uses the new keys only once each has answered. A peer that is silent for 2 s, as every node of `28fb20fa` is, loses its connection.
+The other way was to use the keys at once, and hold back messages for each peer. That needs a filter on every kind that carries a signature, on the relay's hot path. The price of waiting is that one silent peer delays a node's change by 2 s. It does not delay the record, which is passed on first.
+
+For 10 s around a change a bad signature is ignored. Muting, which is what differing genesis files get, would have had honest peers silence each other while a thief's blocks were in flight.
+
+**The certificate of a new finality key rides in the record,** outside its hash. So the cold keys can sign days ahead, and the certificate is attached at the last moment.
+
+**Two departures from the rules.** Every record whose finality key is not the founding one carries a certificate, since any node may be the one for which it is a change. And a verifier takes the highest final block as `finalized` even if that certificate retires its key. Otherwise such reads would fail after each revocation until the next certificate.
+
+## Measured
+
+Real processes: three signers, four nodes and a watcher, all on two cores of a busy machine, by `TestKeysChangeByTheRunbookWhileEveryNodeRuns`. No node banned a peer or missed a block in a rotation.
+
+| | 20 kB every 100 ms, worst of 4 runs | 500 kB every 400 ms, streamed, one run | Limit |
+|---|---:|---:|---:|
+| Longest wait for a block in a rotation, with a signer down | 158 ms | 502 ms | 1 s |
+| The same in a change of the finality key | 137 ms | 516 ms | 1 s |
+| From a revocation until every node answers on the true chain, with one killed meanwhile | 0.62 s | 1.2 s | 10 s |
+| From the record until every node has left a wrong certificate, with the leader killed | 2.5 s | 3.5 s | |
+
+Simulated, once: 401 nodes on modelled disks, 4 kB every 100 ms. A rotation left no node over one block behind, as before it. With a thief that went on signing, the last node had the revocation after 0.6 s, and answered on the true chain after 1.2 s (p50 0.6 s). None banned or muted a peer.
+
+**Not measured: a large state.** A node that has applied void blocks saves its state before it deletes them, so the revocation takes as long as that does. These states had under 100 MB.
+
+## What failed on the way
+
+- **An excused peer was still rested for a minute.** The fetcher did that after every bad signature, expecting a ban or a muting to follow. A node that was catching up through twelve changes of key then stood still beside its only supplier.
+- **The stages reported a lost state** when they were made again, since the directory had been empty when it was opened.
+- **The RPC's cache of blocks outlived the restart,** and could have served a signature that had become void.
+- **A halt under the new finality key was forgotten** if the blocks were lost, since the start took it for the old key's. A finding now names its key.
+
+## Finality by m of n
+
+A threshold Ed25519 signature is an ordinary one, so it would fit behind `crypto.Signer` with no change of format. It was not shown, since I found no well-kept Go library.
+The Zcash Foundation's `frost-ed25519` follows RFC 9591 and is maintained, but is in Rust. `jeremyhahn/go-frost` is at an alpha version. `taurushq-io/frost-ed25519` follows a draft from before the RFC. `bytemare/frost` could not be fetched, so I have not judged it.
