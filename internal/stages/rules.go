@@ -173,6 +173,14 @@ func (s *Stages) replan(done func()) {
 	})
 }
 
+// holdSaved keeps the saved heights from falling while stages that have been made again are still reading the disk. After a start nobody sees that.
+func (s *Stages) holdSaved(p *view.Picture) {
+	if before := s.view.Latest(); s.keys.changed && !s.head.Recovered() {
+		saved, was := &p.Saved, before.Saved
+		saved.Headers, saved.Bodies, saved.Diffs = max(saved.Headers, was.Headers), max(saved.Bodies, was.Bodies), max(saved.Diffs, was.Diffs)
+	}
+}
+
 // announceHead tells listeners how the head of stages that have been made again differs from the last that they knew.
 func (s *Stages) announceHead(before *view.Picture) {
 	old, now := before.Recent, s.head.Recent()

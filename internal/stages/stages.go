@@ -239,6 +239,7 @@ func (s *Stages) publish() {
 	for _, st := range s.pipeline {
 		st.Report(p)
 	}
+	s.holdSaved(p)
 	s.view.Publish(p)
 }
 
