@@ -96,6 +96,9 @@ Simulated, once: 401 nodes on modelled disks, 4 kB every 100 ms. A rotation left
 - **The stages reported a lost state** when they were made again, since the directory had been empty when it was opened.
 - **The RPC's cache of blocks outlived the restart,** and could have served a signature that had become void.
 - **A halt under the new finality key was forgotten** if the blocks were lost, since the start took it for the old key's. A finding now names its key.
+- **Status showed lower saved heights** for an instant after the stages were made again. A start hides that by answering no call until it has recovered.
+
+The last was found by having every node of 520 swarm runs make its stages again at random moments, most often while it had no state or a damaged one. No run had a wrong answer or lost a block. Two small faults remain, both only around such a restart: an answer that arrives meanwhile is dropped and asked for again, and the relay may pull a few chunks of a block that has just been saved.
 
 ## Finality by m of n
 

@@ -54,6 +54,7 @@ func (c *Core) TakeRules(next *chain.Genesis) {
 			c.Prover.Rekey(next)
 		}, func() {
 			c.Peers.RulesTaken(c.Stages.LacksRules())
+			c.rekeyRelay(next)
 			c.Fetcher.Reconsider()
 			if c.takingRules = false; c.latest != next {
 				c.TakeRules(c.latest)

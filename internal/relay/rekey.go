@@ -17,6 +17,10 @@ func (r *Relay) Rekey(next *chain.Genesis) {
 		if void(a.parent.Height + 1) {
 			voided = true
 			w.drop(a)
+		} else if h := a.header; h != nil && a.state == collecting {
+			if body, diff := r.chain.Needs(h); !body && !diff { // stages that start again do not say what they have saved meanwhile
+				w.close(a)
+			}
 		}
 	}
 	if voided { // a thief may have used up the names of true blocks, or any weight
