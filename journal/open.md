@@ -110,6 +110,7 @@ The rest of this page lists limits and missed goals of speed. A model read each 
 
 ## Limits by design
 
+- A revocation has not been timed on a large state, which a node saves before it drops the void blocks. An answer that arrives while it does is asked for again ([rules-record.md](rules-record.md#what-failed-on-the-way)).
 - On a chain without rules keys, no one genesis file serves a verifying client on both sides of a key rotation. It refuses, and is never wrong: change files when the chain reaches the rotation ([B101](bugs/B101-retired-key-fools-clients.md)).
 - A lone signer with a new journal cannot know of blocks that none of its node's peers shows it, and may sign rivals of them. To fail over, run a group of signers ([why](bugs/B02-sequencer-signs-rivals.md)).
 - While the chain is stopped, a node that has lost both copies of its head record waits for its operator. An older directory that is started with `--allow-stale-start` answers from its old head, as stale ([why](head-record.md#the-two-cases-that-have-no-other-fix)).

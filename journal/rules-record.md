@@ -92,13 +92,10 @@ Simulated, once: 401 nodes on modelled disks, 4 kB every 100 ms. A rotation left
 
 ## What failed on the way
 
-- **An excused peer was still rested for a minute.** The fetcher did that after every bad signature, expecting a ban or a muting to follow. A node that was catching up through twelve changes of key then stood still beside its only supplier.
-- **The stages reported a lost state** when they were made again, since the directory had been empty when it was opened.
-- **The RPC's cache of blocks outlived the restart,** and could have served a signature that had become void.
-- **A halt under the new finality key was forgotten** if the blocks were lost, since the start took it for the old key's. A finding now names its key.
-- **Status showed lower saved heights** for an instant after the stages were made again. A start hides that by answering no call until it has recovered.
+Five faults were found, most of them in what outlives the stages and a real start would have reset: [B3520](bugs/B3520-excused-peer-rested-for-a-minute.md), [B3521](bugs/B3521-lost-state-reported-after-a-record.md), [B3522](bugs/B3522-cached-void-signature.md), [B3523](bugs/B3523-new-keys-halt-forgotten.md) and [B3524](bugs/B3524-saved-heights-fell-after-a-record.md). Look there first for the next.
 
-The last was found by having every node of 520 swarm runs make its stages again at random moments, most often while it had no state or a damaged one. No run had a wrong answer or lost a block. Two small faults remain, both only around such a restart: an answer that arrives meanwhile is dropped and asked for again, and the relay may pull a few chunks of a block that has just been saved.
+For the last, every node of 520 swarm runs made its stages again at random moments, most often while it had no state or a damaged one. The check against needless refusals was left out, since such a node needs a new proof. No run had a wrong answer or lost a block.
+One small fault remains: an answer that arrives while the stages are stopped is dropped, and in 4 runs was asked for again over 3 s after it had come. In an earlier run a node with a damaged state and no finality at all was still waiting at the end; I did not show that it would have waited without the restarts.
 
 ## Finality by m of n
 

@@ -748,6 +748,11 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3420](B3420-growth-into-the-margin.md) | The default budget grew into a small container's margin | fixed |
 | [B3500](B3500-overruled-disowned-block-ends-the-doubt.md) | Giving up a disowned block ended a restored group's checks | fixed |
 | [B3501](B3501-only-copy-is-lost.md) | A restored group stopped for good once the only node with its last blocks was lost | fixed |
+| [B3520](B3520-excused-peer-rested-for-a-minute.md) | A peer whose bad signature was excused was not asked for a minute | fixed |
+| [B3521](B3521-lost-state-reported-after-a-record.md) | A sound state was reported as missing after a rules record | fixed |
+| [B3522](B3522-cached-void-signature.md) | The RPC could serve a void signature from its cache | fixed |
+| [B3523](B3523-new-keys-halt-forgotten.md) | A halt under a new finality key was forgotten when the blocks were lost | fixed |
+| [B3524](B3524-saved-heights-fell-after-a-record.md) | The saved heights fell for an instant after a rules record | fixed |
 | [B3560](B3560-useless-parts-put-off-the-salvage.md) | Useless parts kept a damaged node from its salvage, and from the tip | fixed |
 
 <!-- end of generated text -->
