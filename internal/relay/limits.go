@@ -271,6 +271,8 @@ const (
 	// Any peer may borrow maxPullDebt chunks, and all together maxLentChunks of one segment.
 	maxPullDebt   = 16
 	maxLentChunks = 96
+	// No pull is answered while the uplink has a queue of longestPullQueue.
+	longestPullQueue = 250 * time.Millisecond
 	// A peer may have maxWaitingPulls that wait for chunks, each for keepPull.
 	maxWaitingPulls = 16
 	keepPull        = 3 * time.Second
@@ -330,6 +332,13 @@ const (
 	repairWindow = 4
 	// With over longBacklog of them wanted, which no steady chain causes, stripes are spread over more parents.
 	longBacklog = 6 * repairWindow
+	// While needed chunks of it take saturatedShare of a busy downlink, the node keeps to saturatedSlots stripes.
+	// It then pulls what is left, as much at a time as the downlink carries in sweepTime, which is a long round trip.
+	saturatedShare = 0.5
+	saturatedSlots = segment.Needed + 1
+	sweepTime      = 300 * time.Millisecond
+	// Parents send the oldest first, so a segment that overtakenBy later ones have passed is in nobody's queue.
+	overtakenBy = 2 * repairWindow
 	// A segment is overdue by a margin of marginDeviations deviations above the mean, plus
 	// leastMargin, and at the latest longestWait after it was noticed.
 	marginDeviations = 1.0
@@ -365,6 +374,8 @@ const (
 	maxFirstPulled = 8
 	// firstProbes peers are asked for one chunk after the first round, and twice as many after each later one.
 	firstProbes = 8
+	// A peer that has declined, or has answered late, may be asked again askAgainAfter its answer was due.
+	askAgainAfter = 300 * time.Millisecond
 	// silencePenalty counts against asking a parent that still owes chunks of the segment.
 	silencePenalty = 60 * time.Millisecond
 )

@@ -85,7 +85,9 @@ func (m *mesh) plan() {
 }
 
 // mayMove holds the moves that are only improvements to their budget, unless they are needed to relieve a shared link.
-func (p *planner) mayMove() bool { return p.affords(&p.moves) || p.site.queue > fullDelay }
+func (p *planner) mayMove() bool {
+	return (p.affords(&p.moves) && !p.repair.saturated()) || p.site.queue > fullDelay
+}
 
 // proven counts the stripes that will come from parents that have delivered.
 func (p *planner) proven() (count int) {

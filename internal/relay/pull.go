@@ -28,7 +28,8 @@ func (r *repair) pull(pt *part, now time.Time) (next time.Time) {
 	free := segment.All &^ pt.held
 	expired := false
 	s.requests = slices.DeleteFunc(s.requests, func(q *request) bool {
-		lapsed := now.Sub(q.askedAt) > keepPull
+		// A peer that answered late, or declined, may have the segment and room for it by now.
+		lapsed := now.Sub(q.askedAt) > keepPull || (q.overdue && q.open == 0 && now.Sub(q.dueAt) > askAgainAfter)
 		if lapsed {
 			r.settle(q, q.open)
 		}

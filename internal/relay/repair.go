@@ -20,12 +20,14 @@ type repair struct {
 	mesh   *mesh
 	giveUp func(*attempt)
 
-	watched    []*part // incomplete and wanted, oldest first
-	margin     margin
-	tolledAt   time.Time // when a pull last went over a congested path
-	luck       float64   // the next waits for so many times its toll
-	intake     meter     // of useful chunks
-	progressAt time.Time // when a useful chunk last came
+	watched     []*part // incomplete and wanted, oldest first
+	margin      margin
+	tolledAt    time.Time // when a pull last went over a congested path
+	luck        float64   // the next waits for so many times its toll
+	intake      meter     // of useful chunks
+	inflow      meter     // likewise, with a short memory
+	progressAt  time.Time // when a useful chunk last came
+	saturatedAt time.Time // the last tick at which the node was saturated
 
 	timer   machine.Timer
 	timerAt time.Time
@@ -37,6 +39,7 @@ type repairState struct {
 	startedAt time.Time // zero until it is overdue
 	rounds    int       // times that pulls have gone unanswered
 	requests  []*request
+	overtaken int       // later segments that have been completed since a parent last pushed a chunk of it
 	surplus   int       // chunks that were asked for and not needed
 	firstAt   time.Time // when a parent first pushed a chunk
 	pausesAt  time.Time // see pausedAt
@@ -123,6 +126,9 @@ func (r *repair) stop(pt *part) {
 	i := slices.Index(r.watched, pt)
 	r.watched = slices.Delete(r.watched, i, i+1)
 	if pt.complete() {
+		for _, older := range r.watched[:i] {
+			older.repair.overtaken++
+		}
 		for _, next := range r.watched[i:] { // they may have been queued behind it; see giveUpStalled
 			next.attempt.usefulAt = later(next.attempt.usefulAt, pt.completeAt)
 			if len(pt.repair.requests) == 0 {
@@ -149,6 +155,9 @@ func (r *repair) hasBacklog() bool { return len(r.watched) > 2*repairWindow }
 // tick has the parents judged while the oldest segment is overdue. That is fair only if
 // the downlink has room, and other chunks are coming.
 func (r *repair) tick() {
+	if r.saturated() {
+		r.saturatedAt = r.env.Now()
+	}
 	if len(r.watched) == 0 || r.watched[0].repair.startedAt.IsZero() {
 		return
 	}
@@ -201,6 +210,7 @@ func (r *repair) progressed(pt *part, bytes int) {
 	now := r.env.Now()
 	r.progressAt, pt.attempt.usefulAt, pt.attempt.chunkAt = now, now, now
 	r.intake.add(now, float64(bytes), intakeTime)
+	r.inflow.add(now, float64(bytes), tickEvery)
 }
 
 func (r *repair) arrived(p *peer, pt *part, useful bool) {
@@ -211,7 +221,7 @@ func (r *repair) arrived(p *peer, pt *part, useful bool) {
 	q := pt.repair.requestOf(p)
 	if q == nil || q.open == 0 {
 		if s := &pt.repair; useful {
-			s.firstAt = cmp.Or(s.firstAt, now)
+			s.firstAt, s.overtaken = cmp.Or(s.firstAt, now), 0
 			took := min(now.Sub(s.firstAt), stallTimeout)
 			s.pausesAt = now.Add(scale(took, min(max(pauseGaps/float64(pt.held.Len()), pauseShare), 1)))
 		}
@@ -284,7 +294,11 @@ func (r *repair) review() {
 	busy := r.env.Link().DownBusy && now.Sub(r.progressAt) < stallTimeout
 	// Defence: announcing missed blocks does not keep them from being fetched.
 	r.giveUpStalled(now)
-	for _, pt := range r.oldest() {
+	list := r.oldest()
+	if left := r.leftOvers(); !busy && len(left) > len(list) {
+		list = slices.Clone(left)
+	}
+	for _, pt := range list {
 		if !pt.repair.watched {
 			continue
 		}
@@ -296,9 +310,11 @@ func (r *repair) review() {
 		switch {
 		case pt.repair.startedAt.IsZero() && dueAt.After(now):
 			next = dueAt
-		case r.pausedAt(pt).After(now) && !pt.repair.answered():
-			next = r.pausedAt(pt)
-		case busy && now.Sub(pt.noticedAt) < keepFor:
+		case r.pausedAt(pt).After(now) && !pt.repair.answered() && (busy || !r.isLeftOver(pt)):
+			if !r.isLeftOver(pt) {
+				next = r.pausedAt(pt)
+			}
+		case busy && now.Sub(pt.noticedAt) < keepFor && pt.repair.overtaken < overtakenBy:
 		// Defence: a late chunk of a saved block causes no pulls.
 		case pt.attempt.header == nil && r.mayHaveChildOf(pt.attempt.parent):
 			// Without its header there is no telling whether the chain has this block already.

@@ -32,8 +32,11 @@ func (m *mesh) countStragglers(pt *part) {
 	m.stragglers += (float64(min(count, maxStragglers)) - m.stragglers) / stragglerMemory
 }
 
-// wantedSlots is at least slotCount.
+// wantedSlots is at least slotCount, except in a long backlog.
 func (m *mesh) wantedSlots() float64 {
+	if m.repair.saturated() {
+		return saturatedSlots
+	}
 	if m.site.full() {
 		return slotCount
 	}

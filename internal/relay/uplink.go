@@ -506,7 +506,7 @@ func (u *uplink) serve(q *pull, pt *part, stripe int) {
 	borrows := p.child.pullCredit < 1 && sent != 0
 	// Defence: a peer that always pulls gets a trickle.
 	// Defence: a crowd's pulls share one budget.
-	if p.child.pullCredit <= -maxPullDebt || (borrows && pt.lent >= maxLentChunks) {
+	if p.child.pullCredit <= -maxPullDebt || (borrows && pt.lent >= maxLentChunks) || u.tooBusyFor(p) {
 		q.count = 0
 		u.env.Send(p.Peer, &wire.Decline{Segment: pt.id})
 		return
@@ -518,6 +518,13 @@ func (u *uplink) serve(q *pull, pt *part, stripe int) {
 	pt.served.add(p, stripes)
 	q.count--
 	u.push(p, &wire.Chunk{Chunk: chunk}, priority(1+p.child.tier(sent.Len()), pt, sent.Len()))
+}
+
+// tooBusyFor reports that a pulled chunk would only join a long queue. Each peer's credit is bounded, and this bounds their sum.
+// A senior child may have no other honest peer, and a publisher may have the only copy.
+func (u *uplink) tooBusyFor(p *peer) bool {
+	// Defence: peers that spend their saved credit together do not fill the uplink.
+	return u.env.Link().UpBacklog > longestPullQueue && !p.Senior && !u.publishing()
 }
 
 // takeDone stops the pushing of a segment, which may be nil. The peer may still pull it.

@@ -1172,6 +1172,12 @@
 - name: A crowd's pulls share one budget
   never: 'pt.lent >= maxLentChunks'
   test: TestACrowdThatPretendsToStarveGetsFewCopiesAndLeavesSomeForAChosenPeer
+- name: Peers that spend their saved credit together do not fill the uplink
+  never: 'u.env.Link().UpBacklog > longestPullQueue'
+  test: TestPullsAreDeclinedWhileTheUplinkHasALongQueueUnlessTheirPeerIsSenior
+- name: Parents that only claim to fill the downlink can be left
+  always: 'r.inflow.within(r.env.Now(), tickEvery) > saturatedShare*link.Down'
+  test: TestANodeGivesUpSpareStripesOnlyWhileABacklogReallyFillsItsDownlink
 - name: A crowd's pulls do not bind a peer that has saved credit
   always: 'p.child.pullCredit < 1'
   test: TestAnOldNeighbourMayPullAWholeBlockThoughNewcomersHaveAskedFirst
