@@ -231,7 +231,7 @@ Testers, all of them models, showed the numbered reports at `3a3940b7`. The K en
 | `K22` | [B1135](bugs/B1135-dropped-rule-blames-the-checkpoint.md), fixed |
 | `K28` | [B1056](bugs/B1056-pruning-outruns-a-signers-fetch.md), fixed |
 | `K44` | [B1323](bugs/B1323-random-worlds.md), open |
-| `K45` | [B1500](bugs/B1500-inherited-blocks.md), open |
+| `K45` | [B1500](bugs/B1500-inherited-blocks.md), fixed |
 | `K56` | [B1172](bugs/B1172-refused-start-changes-the-directory.md), fixed |
 | `K59` | [B1043](bugs/B1043-queued-put-is-lost.md), fixed |
 | `K60` | [B1325](bugs/B1325-real-costs.md), partly open |

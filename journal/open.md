@@ -38,7 +38,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1271](bugs/B1271-link-falls-to-the-least.md) | A node whose downlink falls to 1.6 times the chain's rate is now and then 7 s behind. It is rare, and the node goes on answering. | open | 5: P42 |
 | [B1323](bugs/B1323-random-worlds.md) | In about one simulated random network in seven, some nodes are seconds late or slow to go live. In one in fifty, some never go live: those without UDP on a heavy chain, or those behind one shared link. | open | 5: P41, P42 |
 | [B1325](bugs/B1325-real-costs.md) | A node with a slow disk and a thin link, or with a very slow disk, catches up late. | partly open | 5: P41, P42 |
-| [B1500](bugs/B1500-inherited-blocks.md) | Nodes are over 3 s late after a standby inherits a second's worth of full blocks. | open | 5: P42 |
 | [B1501](bugs/B1501-thin-publisher-answers-nobody.md) | Behind a publisher with about 500 kbit/s up, about one new network in twelve has nodes that are up to 18 s behind. | partly open | 5: P41 |
 | [B1880](bugs/B1880-full-block-outlasts-its-chunks.md) | A block or a run that takes over 20 s to leave a thin publisher, or over 8 s without UDP, can keep all nodes behind for a minute or two. | partly open | 5: P42 |
 
@@ -84,7 +83,7 @@ Each belongs to an open bug, or to [a known way to fail](fates.md) that later tr
 - [B1323](bugs/B1323-random-worlds.md): Of 100 fresh random worlds, 19 broke promise 5 in their last minute, and one did not finish (`d759740e:results/worlds.md`). Only 780006 has been traced, in which one node never left block 0. It belongs to [B39](bugs/B39-sites.md#a-node-that-reaches-no-bootstrap).
 - [B1323](bugs/B1323-random-worlds.md): The target on random worlds is missed (`d759740e:results/worlds.md`): of 200, 101 were close and 35 failed, 27 of them with a shared bottleneck. That was before the fixes for thin networks, and before worlds were judged by `lab/steady` too.
 - [B1323](bugs/B1323-random-worlds.md): Four of the six worlds that failed among seeds 930000 to 930029 still do, mostly by one to four late nodes ([late-nodes.md](late-nodes.md#what-is-left)). `fast-day` meets its limits after the failover [only narrowly](new-publisher.md#result).
-- [B1500](bugs/B1500-inherited-blocks.md): Eight full blocks that are handed over without segments at the peak stall nearly every node for 6 s or more. That, the mode `Relay.Strained`, and a publisher that can send three times what its uplink carries are in [last-modes.md](last-modes.md#what-is-left).
+- The mode `Relay.Strained`, and a publisher that can send three times what its uplink carries, are in [last-modes.md](last-modes.md#what-is-left).
 - [B1270](bugs/B1270-thin-publisher.md): A thin publisher still takes half a minute to recover once every node wants history from it, and world 7358 sometimes never does ([handshake-storms.md](handshake-storms.md)). A listener does not limit handshakes to a share of its uplink.
 - [B1270](bugs/B1270-thin-publisher.md): Behind a thin publisher a lost chunk near a root still costs a pull or a chain of rebuilding. Such worlds stay at 1.0 to 1.2 times their limit.
 - [B782](bugs/B782-squeezed-uplink.md): A node whose uplink falls to under 0.1 Mbit/s keeps the parents that it has, but cannot replace those that fail meanwhile (world 9181).

@@ -1,6 +1,6 @@
 # B1500. Nodes are over 3 s late after a standby inherits a second's worth of full blocks
 
-**Open.** Nodes are over 3 s late after a standby inherits a second's worth of full blocks.
+**Fixed.** A signer makes segments of any recent block that it hands over, also of a streamed one.
 
 Kind: behind. Promise: 5: P42.
 
@@ -17,8 +17,9 @@ Such blocks cannot travel by the relay, since only the signer can sign segments.
 
 ## Fix
 
-The fix of B1324 took the worst lag from 6.0 s to 3.6, and the p99 from 4.6 s to 2.9 (seed 1, simulated). The scenario's limit is 2.5 s.
-A group's new leader already signs the segments again where it can. It cannot for a block that was streamed, whose cuts it does not know.
+The fix of B1324 took the worst lag from 6.0 s to 3.6 (seed 1, simulated). The scenario's limit is 2.5 s.
+Every block now has [an encrypted run](../sending-ahead.md) that any signer can make, and nodes take that in place of the run which the header names. The worst lag is then 1.2 to 1.3 s on seeds 1 to 4.
+A program that submits a new block without segments, as a signer of `28fb20fa` does, still has it fetched hop by hop.
 
 ## Attempts at `96fdad9a`
 
@@ -34,8 +35,9 @@ Three rules were tried, and dropped, since none comes near 2.5 s. These are simu
 
 ## Tests
 
-`steady.TestNodesKeepUpWhenAStandbyInheritsWholeBlocks` may miss the scenario's limit, and must stay within 6 s.
+`steady.TestNodesKeepUpWhenAStandbyInheritsWholeBlocks` must meet the scenario's limit with such a signer. With one that hands blocks over whole it must stay within 6 s, as before.
+`steady.TestNoBlockIsHeldUpWhenAGroupLosesItsLeaderAndThenTheNext` has a group, with whole and with streamed blocks.
 
 ## Cost
 
-None.
+At a failover, a streamed block that was half sent travels again.

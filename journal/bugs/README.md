@@ -572,7 +572,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B1431](B1431-head-block-not-read.md) | An archive emptied its state without having read its head block | fixed |
 | [B1432](B1432-swapped-pages-cost-the-buckets.md) | A file of buckets that was swapped with another was deleted | fixed |
 | [B1433](B1433-later-chunk-replaces-a-sound-value.md) | One bad bit cost a replay if a later block had overwritten a sound neighbour | fixed |
-| [B1500](B1500-inherited-blocks.md) | Nodes are over 3 s late after a standby inherits a second's worth of full blocks | open |
+| [B1500](B1500-inherited-blocks.md) | Nodes are over 3 s late after a standby inherits a second's worth of full blocks | fixed |
 | [B1501](B1501-thin-publisher-answers-nobody.md) | Behind a thin publisher of tiny blocks, no node of a new network went live | partly open |
 | [B1502](B1502-refusal-at-a-clump.md) | A node refused queries for a moment in a clump of blocks | fixed |
 | [B1540](B1540-verifier-takes-any-age-by-default.md) | By default, `client.Verifier` took a block of any age as the latest | fixed |

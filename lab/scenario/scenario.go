@@ -291,6 +291,9 @@ type Chain struct {
 	// StreamFaults is the share of streamed blocks in which the sequencer misbehaves.
 	StreamFaults float64 `yaml:"stream_faults"`
 
+	// SignsAgain has a lone signer make segments of the recent blocks that its node lacks, as package sequencer does.
+	// Without it they go whole, as from a signer of 28fb20fa. Only the simulator uses it.
+	SignsAgain bool `yaml:"signs_again"`
 	// Ahead is what a group's leader publishes of a whole block while that is being committed.
 	Ahead Ahead `yaml:"ahead"`
 	// MembersShareLink sends the leader's copies to its members over its node's uplink. Only the simulator can.

@@ -6,16 +6,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/signer"
-	"github.com/tessel-network/tessel/seal"
 )
 
 // These are fitted to a real group; see docs/simulator.md.
 const (
 	// memberSave is what a member takes to check and save a block.
 	memberSave = 3 * time.Millisecond
+	// memberLink is the rate of a member that does not share its node's link.
+	memberLink = 1000 * scenario.Mbit
 	// A successor is elected from leastElection to leastElection + electionSpread after its leader has fallen silent.
 	leastElection  = 400 * time.Millisecond
 	electionSpread = 500 * time.Millisecond
@@ -34,7 +35,7 @@ type group struct {
 	leads    bool        // the publisher's member does
 	electing bool        // it is about to
 	proposed []*proposal // oldest first
-	recent   []signer.Signed
+	recent   []*chain.Block
 }
 
 // proposal is a block that has not been committed.
@@ -42,7 +43,7 @@ type proposal struct {
 	signer.Signed
 	defect   scenario.Defect
 	signedAt time.Duration // as records give it
-	copiedAt time.Duration // when the first copy has left the leader
+	copiedAt time.Duration // when its copies have left the leader
 	commitAt time.Duration
 }
 
@@ -119,23 +120,12 @@ func (g *group) takeOver() {
 		g.commitOldest()
 	}
 	for _, b := range g.recent {
-		var err error
-		if b.Segments, err = (seal.Sequencer{Key: g.signer.SequencerKey}).Segments(b.Block); err != nil {
-			panic(err) // the key is in memory
-		}
-		b.Streamed = false
-		g.submit(encryptCall(b))
-		calls := blockCalls(b)
+		calls := g.signAgain(b)
 		if g.publisher.core.Stages.Holds(b.Header.Ref()) {
 			calls = calls[:len(calls)-1]
 		}
 		g.submit(calls...)
 	}
-}
-
-// encryptCall is the leader's own coding of a block that it has signed.
-func encryptCall(b signer.Signed) call {
-	return call{cost: machine.Cost{CodedBytes: b.Header.PayloadBytes()}}
 }
 
 // propose copies a block to the members, and publishes it as the plan says.
@@ -146,7 +136,7 @@ func (g *group) propose(b signer.Signed, defect scenario.Defect) {
 	case g.plan.Chain.Ahead == scenario.Nothing && !b.Streamed:
 		ahead, held = nil, calls
 	case b.Header.Segments == 0:
-		g.submit(encryptCall(b))
+		g.submit(encryptCall(b.Block))
 	}
 	g.submit(ahead...)
 
@@ -155,7 +145,7 @@ func (g *group) propose(b signer.Signed, defect scenario.Defect) {
 	if g.plan.Chain.MembersShareLink {
 		p.copiedAt = g.publisher.host.Occupy(bytes)
 	} else {
-		p.copiedAt = g.net.Now() + time.Duration(8e9*float64(bytes)/float64(g.publisher.Link.Up))
+		p.copiedAt = g.net.Now() + time.Duration(8e9*float64(bytes)/float64(memberLink))
 	}
 	p.commitAt = p.copiedAt + g.majorityTrip()
 	if len(g.proposed) > 0 {
@@ -173,7 +163,7 @@ func (g *group) commitOldest() {
 	p := g.proposed[0]
 	g.proposed = g.proposed[1:]
 	g.release(p.Signed, p.defect, p.signedAt)
-	g.recent = append(g.recent[max(len(g.recent)+1-republishedBlocks, 0):], p.Signed)
+	g.recent = append(g.recent[max(len(g.recent)+1-republishedBlocks, 0):], p.Block)
 	for _, n := range g.followers() {
 		g.at(g.net.Now()+g.roundTrip(n)/2, func() {
 			if n.runs() {

@@ -79,6 +79,20 @@ func (s *simulation) handEarly(part *segment.Segment) {
 	}
 }
 
+// encryptCall is a signer's own coding of a block that it has signed already.
+func encryptCall(b *chain.Block) call {
+	return call{cost: machine.Cost{CodedBytes: b.Header.PayloadBytes()}}
+}
+
+// signAgain hands over a block in its encrypted run.
+func (s *simulation) signAgain(b *chain.Block) []call {
+	segments, err := segment.Encrypt(s.signer.SequencerKey, b)
+	if err != nil {
+		panic(err) // the key is in memory
+	}
+	return append([]call{encryptCall(b)}, blockCalls(signer.Signed{Block: b, Segments: segments})...)
+}
+
 // blockCalls hand over a block's segments, and then its header. Joining the block
 // and hashing it costs about half as much as coding it.
 //

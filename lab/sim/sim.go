@@ -295,9 +295,13 @@ func (s *simulation) hand(fresh []signer.Signed) {
 		return err == nil && applied.Hash() == b.Hash
 	})
 	var calls []call
-	for _, b := range missed {
+	for i, b := range missed {
 		isFresh := slices.ContainsFunc(fresh, func(signed signer.Signed) bool { return signed.Block == b })
-		if !isFresh && !c.Stages.Holds(b.Header.Ref()) {
+		switch {
+		case isFresh || c.Stages.Holds(b.Header.Ref()):
+		case s.plan.Chain.SignsAgain && i >= len(missed)-republishedBlocks:
+			calls = append(calls, s.signAgain(b)...)
+		default:
 			calls = append(calls, blockCalls(signer.Signed{Block: b})...)
 		}
 	}

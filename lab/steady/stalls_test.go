@@ -47,14 +47,30 @@ func TestNodesStayAtTheTipInMoreWorldsThatOnceStalled(t *testing.T) {
 func TestNodesKeepUpWhenAStandbyInheritsWholeBlocks(t *testing.T) {
 	testmark.Long(t)
 	s := scenarioAt(t, "../../scenarios/stalls/inherited-blocks.yaml")
-	run := simulateAny(t, s.Plan(1))
-	t.Run("within its bound", func(t *testing.T) { shortfall{}.judge(t, run, steady.Judge(run, run.From, run.End)) })
-	t.Run("within its limit", func(t *testing.T) {
-		testmark.KnownRace(t, "B1500")
-		if err := report.New(run, s).Err(); err != nil {
+	t.Run("within its bound if they are handed over whole", func(t *testing.T) {
+		run := simulateAny(t, s.Plan(1))
+		shortfall{}.judge(t, run, steady.Judge(run, run.From, run.End))
+	})
+	t.Run("within its limit if their segments are signed again", func(t *testing.T) {
+		s.Chain.SignsAgain = true
+		if err := report.New(simulateAny(t, s.Plan(1)), s).Err(); err != nil {
 			t.Error(err)
 		}
 	})
+}
+
+func TestNoBlockIsHeldUpWhenAGroupLosesItsLeaderAndThenTheNext(t *testing.T) {
+	testmark.Long(t)
+	for name, stream := range map[string]bool{"whole": false, "streamed": true} {
+		t.Run(name, func(t *testing.T) {
+			s := scenarioAt(t, "../../scenarios/group-failover.yaml")
+			s.Chain.Stream = stream
+			run := simulateAny(t, s.Plan(1))
+			if err := report.New(run, s).Err(); err != nil || len(run.Blocks) < s.Blocks/2 {
+				t.Errorf("%d blocks were committed: %v", len(run.Blocks), err)
+			}
+		})
+	}
 }
 
 // Seed 1 must pass. About one draw in twelve fails, so the bound on the others is on how many do.
