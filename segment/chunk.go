@@ -181,17 +181,43 @@ func Rebuild(m *Manifest, held *[Chunks]*Chunk) (*Segment, error) {
 }
 
 // Unpack is Rebuild for a chunk that is a whole segment.
-func (c *Chunk) Unpack() (s *Segment, err error) {
+func (c *Chunk) Unpack() (*Segment, error) {
 	if c.whole != nil {
 		return c.whole, nil
 	}
-	coded := encode(&Manifest{packedBytes: c.packedBytes}, c.data)
-	coded.Manifest = c.Manifest // others may be reading it, and it has this root already
-	for i := range coded.chunks {
-		coded.chunks[i].Manifest = c.Manifest
+	return c.withPacked(c.data)
+}
+
+// withPacked makes a manifest's segment of its packed content, unless that gives another root.
+func (m *Manifest) withPacked(packed []byte) (s *Segment, err error) {
+	s = encode(&Manifest{packedBytes: m.packedBytes}, packed)
+	if s.root != m.root {
+		return nil, ErrInconsistent
 	}
-	coded.Content, err = unpack(coded.packed)
-	return coded, err
+	s.Manifest = m // others may be reading it, so encode was given a copy
+	for i := range s.chunks {
+		s.chunks[i].Manifest = m
+	}
+	s.Content, err = unpack(s.packed)
+	return s, err
+}
+
+// Recode makes a manifest's segment again from its block. It returns nil if that was not cut by Cut, as a streamed one is not.
+func Recode(m *Manifest, b *chain.Block) *Segment {
+	contents := Cut(ContentOf(b.Body, b.Diff))
+	var content Content
+	if int(m.Index) < len(contents) {
+		content = contents[m.Index]
+	}
+	packed := pack(content)
+	if m.Attempt == EncryptedRun(b.Header).Attempt {
+		packed = encryptPacked(b.Header, m.Index, packed)
+	}
+	if len(packed) != m.Bytes() {
+		return nil
+	}
+	s, _ := m.withPacked(packed)
+	return s
 }
 
 // commit fills in the chunks with their proofs, and returns their root. It reuses

@@ -55,6 +55,13 @@ func crypt(h *chain.Header, index uint16, dst, src []byte) {
 	cipher.NewCTR(must(aes.NewCipher(key[:])), counter[:]).XORKeyStream(dst, src)
 }
 
+// encryptPacked wraps packed content as the transactions of a segment that is stored, and has no writes.
+func encryptPacked(h *chain.Header, index uint16, inner []byte) []byte {
+	packed := make([]byte, packedOpeningBytes+len(inner))
+	crypt(h, index, packed[packedOpeningBytes:], inner)
+	return packed
+}
+
 // Encrypt signs the segments of a valid block's encrypted run. The key must be an Ed25519 key.
 //
 // Each is an ordinary segment whose transactions are the ciphertext, so it is checked, coded and
@@ -67,9 +74,7 @@ func Encrypt(key crypto.Signer, b *chain.Block) ([]*Segment, error) {
 	var coding sync.WaitGroup // the header is signed already, so this time is part of the block's lag
 	for i, content := range contents {
 		coding.Go(func() {
-			inner := pack(content)
-			packed := make([]byte, packedOpeningBytes+len(inner)) // stored, and with no writes
-			crypt(h, uint16(i), packed[packedOpeningBytes:], inner)
+			packed := encryptPacked(h, uint16(i), pack(content))
 			fields := Fields{ID: ID{run.Attempt, uint16(i)}, Parent: h.ParentRef(), TimeMs: h.TimeMs}
 			s := encode(&Manifest{Fields: fields, packedBytes: uint32(len(packed))}, packed)
 			s.Content = must(unpack(s.packed))

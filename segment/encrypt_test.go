@@ -52,3 +52,15 @@ func TestNoTwoEncryptedSegmentsShareAKeyStream(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyItsOwnBlockMakesASegmentAgain(t *testing.T) {
+	b, other := block(4000, 96, 510_000), block(4000, 96, 510_001)
+	for _, s := range append(segmentsOf(b), must(Encrypt(key, b))...) {
+		if again := Recode(s.Manifest, b); again == nil || !bytes.Equal(again.Chunk(Chunks-1).Encode(), s.Chunk(Chunks-1).Encode()) {
+			t.Errorf("segment %d of attempt %d was not made again", s.Index, s.Attempt)
+		}
+	}
+	if last := segmentsOf(b)[2]; Recode(last.Manifest, other) != nil {
+		t.Error("another block made a segment")
+	}
+}

@@ -130,3 +130,23 @@ func TestABlockIsNotPublishedAgainIfASegmentOfADescendantHasCome(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandbyFinishesASegmentThatWasHalfSentOfABlockThatItHolds(t *testing.T) {
+	for _, encrypt := range []bool{false, true} {
+		w := newWorld(t)
+		w.reencode = true
+		n := w.newNode()
+		child := n.chosen()
+		child.subscribe(segment.Only(40))
+		b := w.sign(large)
+		if encrypt {
+			b = w.signEncrypted(large)
+		}
+		n.publishHeader(b)
+		n.stranger().supply(b.segments[0], 0, 1)
+		w.run(time.Second)
+		if chunks := heardOf[*wire.Chunk](child); len(chunks) != 1 || !chunks[0].Chunk.Equal(b.segments[0].Manifest) {
+			t.Errorf("encrypted: %v; its child got %d chunks", encrypt, len(chunks))
+		}
+	}
+}

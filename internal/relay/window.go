@@ -52,8 +52,10 @@ type attempt struct {
 	activeAt     time.Time
 	headerAt     time.Time // when its header came
 	state        attemptState
-	abandoned    bool // it was closed for want of chunks, which may yet come
-	hinted       int  // parts whose writes the chain has been given
+	abandoned    bool         // it was closed for want of chunks, which may yet come
+	block        *chain.Block // see keep
+	keptAt       time.Time    // likewise
+	hinted       int          // parts whose writes the chain has been given
 }
 
 type attemptState uint8
@@ -78,6 +80,8 @@ type part struct {
 	completeAt time.Time        // when it had enough chunks
 	whole      *segment.Segment // nil until it is rebuilt
 	plain      *segment.Segment // whole, with the block's own content; nil once the block needs it no more
+	recoded    bool             // that has been tried; see mend
+	mended     bool             // and has made it whole
 	decrypting bool             // or has been
 
 	cameWhole  bool     // in one message
@@ -467,10 +471,10 @@ func (w *window) holdWhole(pt *part, whole *segment.Segment) {
 func (w *window) hasLeft(block chain.Ref) bool {
 	left := make(map[chain.Ref]bool)
 	for _, a := range slices.Backward(w.attempts) {
-		if a.isWhole() {
+		if a.isWhole() && !slices.ContainsFunc(a.parts, func(pt *part) bool { return pt.mended }) {
 			left[a.header.Ref()] = true
 		}
-		if slices.ContainsFunc(a.parts, func(pt *part) bool { return pt.whole != nil }) || (a.header != nil && left[a.header.Ref()]) {
+		if slices.ContainsFunc(a.parts, (*part).hasCome) || (a.header != nil && left[a.header.Ref()]) {
 			left[a.parent] = true
 		}
 	}
@@ -487,10 +491,10 @@ func (w *window) publish(s *segment.Segment) {
 	if pt == nil || pt.manifest == nil || !pt.manifest.Equal(s.Manifest) {
 		pt = w.open(s.Manifest)
 	}
-	if pt == nil || pt.complete() {
+	if pt == nil || (pt.complete() && !pt.mended) {
 		return
 	}
-	pt.held = 0 // the new roots are dealt every stripe
+	pt.held, pt.mended = 0, false // the new roots are dealt every stripe
 	pt.completeAt = w.env.Now()
 	w.repair.stop(pt)
 	w.uplink.publisher.publish(s.Manifest)
