@@ -82,7 +82,6 @@ A lost parcel ended Raft's pipeline, until [members could ask for the missing pi
 
 - **The peak's p99 is not held reliably.** On seed 5015, two nodes on machines that were 72 and 81% busy were up to 2.6 s late, while p90 stayed near 240 ms. On 5017 the leader's commits took 176 ms at the median and 435 at p90, for no known reason.
 - A new leader's first blocks take about 450 ms to reach the median node, though they commit in 150.
-- A streamed block that a new leader inherits still has no segments. Eight such blocks at the peak stall nearly all nodes for 6 s (simulated).
 - After a betrayal, a few nodes take over twice as long as the rest.
 - 4,000 nodes at half a core each miss 400 ms. Whether they would meet it with enough CPU is likely, and not shown.
 - The simulator still has [its old costs](cheaper-packets.md), and was not run beside the runs of 1,000 and 4,000.

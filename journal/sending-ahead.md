@@ -35,12 +35,14 @@ Simulated, with [the model of a group](../docs/simulator.md#what-is-modelled) an
 | In the clear | 125 / 202, 213, 214 | 170 / 241, 240, 242 | 165 / 331 | 173 / 326 |
 | **Encrypted** | 129 / 203, 205, 210 | 190 / 263, 259, 260 | 169 / 334 | 194 / 331 |
 | Encrypted, and the copies to the members take the node's uplink | 140 / 225, 225, 218 | | 181 / 349 | 204 / 345 |
+| A cold state, of 76 ms a block: in the clear | | | 211 / 329 | 211 / 332 |
+| The same, encrypted | | | 227 / 339 | 257 / 387 |
 
 The 299 is a few nodes that had not settled after their start. On 12 real processes, with a real group and a MiB of 400 writes every 200 ms, p99 was 158, 153 and 157 ms with no group.
 It was 161, 162 and 157 under a near leader, and 242, 233 and 227 under a far one (seeds 31, 33 and 34; eight cores that were 82% busy, and files in memory).
 
 **A near leader adds under 10 ms, if its members have a link of their own. A far one misses 40 ms** at the peak and in the small network. The header then takes the commit and one flight, 110 + 107 ms to Singapore,
-and a node can only then begin on the state. That last step is what encryption costs: about 20 ms with a warm state, and a block's whole time on a cold one. It costs nothing where the header comes before the chunks.
+and a node can only then begin on the state. That last step is what encryption costs: up to 20 ms with a warm state. On a cold one it costs the median 16 ms under a near leader and 46 under a far one, and p99 10 and 55. It costs nothing where the header comes before the chunks.
 Decrypting a full block takes a node 0.4 ms of CPU, beside 2.1 to rebuild it. The signer takes 4.5 ms to encrypt and code one, which now comes after the header's time.
 
 The clear form is `ahead: clear` in a scenario. Package `sequencer` has no switch for it: it gains only under a far leader, and the lead should not stay there.
@@ -58,6 +60,14 @@ Old nodes get each block twice, and pass it on hop by hop, so upgrade the nodes 
 | The last 16 blocks, unless they came whole to the new leader's node | 1.8 s | 14.1 s |
 | And that node notes headers that it got from its own member, and leaves out a block if a descendant's segment has come | 1.6 s | never, for 114 pairs at five nodes |
 | And [peers that answered late are asked again](reorg-at-link-speed.md) | 1.8 s | 2.3 s |
+| And a standby's node finishes a half-sent segment itself | 1.7 s | 2.0 s |
+
+The last rule needs no signer: one chunk has the signature, and the rest follows from a whole block. It also serves signers that send nothing again. In `torn-block`, the worst lag after the move fell from
+1.9 to 2.6 s to 0.2 to 0.3 (seeds 1 to 8). It cannot replace the first, since it needs a chunk of each segment, and the cuts.
+The figures that follow are from before it. Seeds 73 and 74 gave 1.8 and 1.6 s, and streamed 2.4 and 2.0.
+
+On 12 real processes with five members, two leaders lost power or froze a second apart, 25 to 70 ms after signing. The worst pair was 0.86 to 1.09 s in six runs, half of them streamed.
+When four of nine other nodes restarted it was 0.48 to 0.72 s in three runs. When a third of 100 simulated nodes did, it was 0.57, 0.72 and **1.04 s**.
 
 **Wrong guesses.**
 

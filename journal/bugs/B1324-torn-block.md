@@ -23,7 +23,7 @@ The tester had removed the first wait alone, which is why that seemed no cure.
 
 With seed 1 the worst lag, which includes the 0.9 s for which there is no signer, fell from 5.5 s to 3.4, and the p99 from 4.1 s to 1.8. With only the first rule the p99 was 2.2 s, and the scenario missed its limit. All of this is simulated.
 
-Whole blocks that a standby inherits are [B1500](B1500-inherited-blocks.md).
+The standby's node now [finishes the segment itself](../sending-ahead.md#the-failover), which takes that worst lag to 1.2 s. Whole blocks that a standby inherits are [B1500](B1500-inherited-blocks.md).
 
 ## Tests
 
