@@ -82,12 +82,16 @@ func (c *runCommand) timeReturn(killed uint64) error {
 		return fmt.Sprintf("s=%.2f cpu_s=%.2f %s", time.Since(start).Seconds(), rig.CPU(c.pid).Seconds(), diskuse.Of(c.pid))
 	}
 	var opened, last api.Status
+	told := start
 	err := c.await(func(s api.Status) bool {
 		if opened.State == "" {
 			opened = s
 			fmt.Printf("opened %s blocks_lost=%d\n", costs(), killed-s.Head.Height)
 		}
-		last = s
+		if last = s; time.Since(told) > 10*time.Second {
+			told = time.Now()
+			fmt.Printf("  %s behind=%d unsaved=%d\n", costs(), s.Best.Height-s.Head.Height, s.Best.Height-s.Saved.Diffs)
+		}
 		// A node may be live with a head that is some seconds old.
 		return s.State == api.Live && s.Head.Height+1 >= c.others.nodes[0].Status().Head.Height
 	})
