@@ -29,6 +29,7 @@ Loading lazily was not built: one full block writes to every shard, and a shard'
 **At full size it first gained nothing.** On a quiet machine, both versions took 32 to 35 s to open an aged tree, read 9.3 GB, and *wrote* 5. Neither was at the tip when its run was ended, roughly 35 s later.
 Other programs held half of that machine's memory, so the budget began small and was to grow as the node loaded. Opening asked for it only once, and wrote out the shards that did not fit, to read them back.
 It now [asks before each shard](default-memory.md). That cause was read from the code, and the aged run has not been repeated since.
+A run with a young tree of 3 GB has: the node had opened it and replayed its saved blocks after 13.7 s, having read 3.8 GB and written 0.2, and was at the tip after 24.8 s. Its values were in memory-backed files.
 
 ## Which shards to copy
 
