@@ -2,6 +2,7 @@ package seal
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/pem"
@@ -58,6 +59,20 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 		return nil, fmt.Errorf("%s is not an Ed25519 key as `tessel keygen` writes them: %w", path, err)
 	}
 	return key, nil
+}
+
+// KeysIn lists the key files that a directory has at each call, for Watcher.Keys and sequencer.Config.Keys.
+// So a key can be added while the program runs. Other files are passed over.
+func KeysIn(dir string) func() []crypto.Signer {
+	return func() (keys []crypto.Signer) {
+		files, _ := os.ReadDir(dir) // whoever lacks a key says which
+		for _, f := range files {
+			if key, err := ReadKey(filepath.Join(dir, f.Name())); err == nil {
+				keys = append(keys, key)
+			}
+		}
+		return keys
+	}
 }
 
 var indentation = regexp.MustCompile(`(?m)^[ \t]+`)

@@ -38,6 +38,7 @@ var (
 	allowIsolated = flag.Bool("allow-isolated", false, "sign even if the node hears no peer, or too few of its pins (AllowIsolated)")
 	overrule      = flag.String("overrule", "", "the hash of a block at which the sequencer has stopped, and that it is to go on without")
 	sequencerKey  = flag.String("sequencer", "sequencer.key", "the key that signs blocks")
+	moreKeys      = flag.String("keys", "keys", "a directory for the keys that a rules record brings in; it is read when one is needed")
 	finalityKey   = flag.String("finality", "finality.key", "the key that signs finality")
 )
 
@@ -68,13 +69,13 @@ func run(ctx context.Context) error {
 		}
 	}
 	node := client.New(*submit)
-	s, err := sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: blockKey, Node: node, Stream: *stream, Journal: *journal, Dir: *state,
+	s, err := sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: blockKey, Keys: seal.KeysIn(*moreKeys), Node: node, Stream: *stream, Journal: *journal, Dir: *state,
 		AllowIsolated: *allowIsolated, Overrule: overruled})
 	if err != nil {
 		return err
 	}
 	defer s.Close()
-	watcher := seal.Watcher{Network: genesis.Network(), Key: finalKey, Settler: s, Dir: filepath.Clean(*journal) + "-finality"}
+	watcher := seal.Watcher{Network: genesis.Network(), Key: finalKey, Keys: seal.KeysIn(*moreKeys), Settler: s, Dir: filepath.Clean(*journal) + "-finality"}
 
 	var unsettled []chain.Ref
 	for sealBy := time.Now(); ; sealBy = time.Now().Add(2 * time.Second) {

@@ -25,6 +25,7 @@ import (
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/util/units"
 	"github.com/tessel-network/tessel/node"
+	"github.com/tessel-network/tessel/seal"
 )
 
 // loopback is all that a devnet's nodes may dial.
@@ -149,7 +150,7 @@ func (d *devnet) sequence(ctx context.Context) error {
 // openSequencer starts the lone sequencer, which also makes the history from which a new group carries on.
 func (d *devnet) openSequencer(ctx context.Context, own *client.Client) error {
 	sequencer, err := devseq.Open(ctx, devseq.Config{
-		Network: d.network, Keys: keysIn(d.dir.path("keys")), Seed: d.Seed, BlockBytes: d.BlockBytes, Interval: d.Interval, FinalityLag: d.FinalityLag,
+		Network: d.network, Keys: seal.KeysIn(d.dir.path("keys")), Seed: d.Seed, BlockBytes: d.BlockBytes, Interval: d.Interval, FinalityLag: d.FinalityLag,
 		Stream: d.Stream, FS: vfs.Default, Dir: d.dir.path("sequencer", "scratch"),
 	}, own)
 	if err != nil {

@@ -2,7 +2,6 @@ package devnet
 
 import (
 	"bytes"
-	"crypto"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -113,19 +112,6 @@ func (d *directory) makeRulesKeys() (*chain.Rules, error) {
 		rules.Keys = append(rules.Keys, refchain.Public(key))
 	}
 	return rules, nil
-}
-
-// keysIn lists the keys that a directory has at the time, so that a user can add one while the devnet runs.
-func keysIn(dir string) func() []crypto.Signer {
-	return func() (keys []crypto.Signer) {
-		files, _ := os.ReadDir(dir)
-		for _, f := range files {
-			if key, err := seal.ReadKey(filepath.Join(dir, f.Name())); err == nil {
-				keys = append(keys, key)
-			}
-		}
-		return keys
-	}
 }
 
 func (d *directory) openLog(name string) (*os.File, error) {

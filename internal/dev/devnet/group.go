@@ -129,7 +129,7 @@ func (d *devnet) settle(ctx context.Context, block chain.Ref) error {
 
 // certify is the watcher of a group's chain, until ctx ends. It tries again after a refusal, as a reorg may be under way.
 func (d *devnet) certify(ctx context.Context, own *client.Client) error {
-	watcher := seal.Watcher{Network: d.network.Genesis.Network(), Key: d.network.FinalityKey, Keys: keysIn(d.dir.path("keys")), Settler: seal.SettlerFunc(d.settle), Last: d.own.Status().Certified}
+	watcher := seal.Watcher{Network: d.network.Genesis.Network(), Key: d.network.FinalityKey, Keys: seal.KeysIn(d.dir.path("keys")), Settler: seal.SettlerFunc(d.settle), Last: d.own.Status().Certified}
 	for {
 		select {
 		case <-ctx.Done():

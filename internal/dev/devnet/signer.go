@@ -25,6 +25,7 @@ import (
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/node"
+	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer/group"
 )
 
@@ -102,7 +103,7 @@ func RunSigner(ctx context.Context, settings string, out io.Writer) (err error) 
 		cancel()
 	}()
 	err = member.Run(ctx, devseq.Config{
-		Network: network, Keys: keysIn(filepath.Join(filepath.Dir(s.Genesis), "keys")), Seed: s.Seed, BlockBytes: s.BlockBytes, Interval: s.Interval, FinalityLag: s.FinalityLag,
+		Network: network, Keys: seal.KeysIn(filepath.Join(filepath.Dir(s.Genesis), "keys")), Seed: s.Seed, BlockBytes: s.BlockBytes, Interval: s.Interval, FinalityLag: s.FinalityLag,
 		Stream: s.Stream, Dir: filepath.Join(s.Datadir, "state"),
 	}, admin)
 	return errors.Join(err, own.Close())
