@@ -36,3 +36,31 @@ The test of repairs had failed once on a starved machine. With six copies under 
 A member waits for a repair only for the election timeout, which was 150 ms there, and then rightly turns to TCP. With 2 s all six pass.
 
 A member still saves entries one at a time, with two fsyncs each, in its log and again in its journal. A disk that needs over 50 ms for an fsync cannot keep up with ten blocks a second.
+
+## The rate on a path with outages
+
+Any repair halved a member's rate, and the next was twice as high. So on a link of 400 Mbit/s, or any with short outages, the rate stayed at 250, of which the chain takes three quarters. A member that had been away then caught up slowly, and held up the next failover.
+All runs had `--mbit 400 --queue 5ms --outage 10ms`, no nodes, and mostly one core of a busy machine, so they are rough.
+
+| | Losses of a leader that cost over 1 s | The worst | Near medians over 200 ms |
+|---|---|---|---|
+| As before | 4 of 9 | 3 s, which is as long as it is watched | 2 of 6 |
+| Steps of 1.4, and one step down when three of eight bursts need a repair | 2 of 6 | 1,758 ms | 0 of 4 |
+| **Those steps, and a repair halves the rate only if it soon follows another** | 1 of 9 | 1,295 ms | 1 of 6 |
+
+The second was not kept, since a path that slows from 1,000 to 300 Mbit/s would spoil twelve blocks, where the third spoils three.
+
+## What was measured
+
+Without nodes, on two cores each and links of 1 Gbit/s, run side by side with two seeds:
+
+| Median from signing to commit, ms | Near leader | Far leader |
+|---|---|---|
+| With the roll call | 57 to 68 | 223, 225 |
+| [Without it](recorded-keys.md), and with the batching | 43 to 57 | 116, 117 |
+
+With 12 real nodes on emulated links and a full block every 200 ms, tip lag's p99 was 157 ms with no group, 157 under a near leader and 227 under a far one, on quiet cores.
+On three contended cores it was 183, 256 and 325: members that share their processors add lag wherever the leader is. With nodes on three such cores, one handover took 531 ms.
+A new leader sends the last 16 blocks' segments again, which is about 190 ms of CPU at the peak, and its first block waits for that. They are signed side by side; that gain was within the noise.
+
+The lead's return was seen once on these links, with a gap of 151 ms.

@@ -118,7 +118,7 @@ func (b *bursts) sendAhead(entry []byte, members roster) {
 func (b *bursts) begin(r *receiver, entry []byte) *burst {
 	if len(entry) >= leastBurstBytes && r.mbit > 0 {
 		if begun := r.newBurst(entry, r.mbit); enqueue(b.queue, begun) {
-			r.kept = appendBounded(r.kept, begun)
+			r.kept, r.clean = appendBounded(r.kept, begun), r.clean+1
 			return begun
 		}
 	}

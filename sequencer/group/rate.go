@@ -2,6 +2,7 @@ package group
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -12,17 +13,23 @@ const (
 	leastMbit, mostMbit = 250, 2000
 	// maxQueueing is the longest queue that a probe may leave on its path, where heartbeats wait too.
 	maxQueueing = 20 * time.Millisecond
+	// After more than cleanBursts, a repair shows an outage of the path, and not a rate that is too high.
+	cleanBursts = 4
 	// longestBackoff is how seldom a path is probed that will take no more.
 	longestBackoff = time.Minute
 )
 
+// rateSteps are fine enough to leave a member that catches up some room on any link.
+var rateSteps = []int{leastMbit, 350, 500, 700, 1000, 1400, mostMbit}
+
 // rate is the congestion control of the bursts to one member.
 //
-// A repair halves it, and a parcel that is beyond repair ends the bursts. Only a probe doubles it: a burst as large
-// as a full block, which must leave no long queue, and above leastMbit must need no repair.
+// A repair that soon follows another halves it, and a parcel that is beyond repair ends the bursts. Only a probe raises it,
+// by a step: a burst as large as a full block, which must leave no long queue, and above leastMbit must need no repair.
 // So no block is put at risk to find the limit, and a standby knows its rates before it leads.
 type rate struct {
 	mbit     int // zero while blocks are to go in Raft's messages
+	clean    int // bursts since the last repair
 	failedAt time.Time
 	backoff  time.Duration // from then until the next probe
 }
@@ -32,7 +39,7 @@ func (r *rate) toProbe(now time.Time) int {
 	if r.mbit == mostMbit || now.Sub(r.failedAt) < r.backoff {
 		return 0
 	}
-	return max(2*r.mbit, leastMbit)
+	return rateSteps[slices.Index(rateSteps, r.mbit)+1]
 }
 
 // probed takes a probe's outcome. A loss since it began counts for more than its success.
@@ -44,12 +51,13 @@ func (r *rate) probed(now time.Time, mbit int, passed bool) {
 	}
 }
 
-// lost is for a parcel that needs a repair.
+// lost is for a parcel that needs a repair. A rate that is too high spoils most of them, and a path's short outages only a few.
 func (r *rate) lost(now time.Time) {
-	if r.mbit > leastMbit {
-		r.mbit /= 2
+	isolated := r.clean > cleanBursts
+	if r.clean = 0; !isolated {
+		r.mbit = max(r.mbit/2, min(r.mbit, leastMbit))
+		r.backOff(now)
 	}
-	r.backOff(now)
 }
 
 // failed is for one that repairs have not completed. The path is probed again soon, however often higher rates have failed.

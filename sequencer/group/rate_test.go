@@ -32,6 +32,15 @@ func TestTheRateFollowsAPathAndProbesItSeldom(t *testing.T) {
 	}
 }
 
+func TestAnIsolatedRepairKeepsTheRateAndASecondHalvesIt(t *testing.T) {
+	r := rate{mbit: 700, clean: 20}
+	for _, want := range []int{700, 350, leastMbit} {
+		if r.lost(time.Now()); r.mbit != want {
+			t.Errorf("the rate is %d, and not %d", r.mbit, want)
+		}
+	}
+}
+
 func TestAProbeThatALossHasOvertakenRaisesNoRate(t *testing.T) {
 	r, now := rate{mbit: 1000}, time.Now()
 	mbit := r.toProbe(now)
