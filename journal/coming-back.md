@@ -40,6 +40,8 @@ The waits of a *damaged* state still grow with its size, though no longer in dou
 
 One run each, with 1 GB of state in memory-backed files, on three cores of a busy machine. So they show waits and bytes, and nothing of a disk. The chains were made by `bench/scale`.
 
+A node then waited only 10 s if all its peers claimed to have pruned the block. [It now waits 30](bugs/B3620-skip-on-the-peers-word.md), so the first two rows are out of date by about 20 s.
+
 In the first five, one hour is a minute: the server uploads 19 MB/s, and a block has 200 KB.
 
 | Case | Before | Now |
@@ -72,6 +74,6 @@ What stands in the way: the first 5 s go to headers and the first search. And a 
 
 - A node that is damaged and has also been away too long still salvages first.
 - A returning node's download is lost if it is itself interrupted for longer than peers keep blocks, since there is no third directory. The old state is kept.
-- The blocks of a race that they lose take disk that the estimate of room leaves out. On a tight disk the download then pauses.
-- A restart in mid-skip opens the old state, and waits its 10 or 30 s again.
+- The blocks that are signed during a download take disk that the estimate of room leaves out. On a tight disk the download then pauses, and extra blocks give way only after a restart.
+- A restart in mid-skip opens the old state, and waits its 30 s again.
 - A `--snapshot` server that is slow with the file's head or index holds up the start, before any peer is known.

@@ -44,7 +44,7 @@ type seed struct {
 	whole  bool // every chunk has been verified
 
 	waited        time.Duration // for its chunks
-	shared        atomic.Bool   // peers are asked too
+	slow          atomic.Bool   // for slowSeed
 	importedBytes atomic.Uint64 // of its own chunks
 }
 
@@ -330,12 +330,16 @@ func (n *Node) loadMissing(s *seed) error {
 
 // readChunk has the peers asked too once a server or a pipe has kept the node waiting. Each then supplies as much as it can.
 func (n *Node) readChunk(s *seed, part proof.Prefix) (*proof.Chunk, error) {
-	if !n.cfg.seedIsFile() && !s.shared.Load() {
+	if !n.cfg.seedIsFile() && !s.slow.Load() {
 		began := time.Now()
 		timer := time.AfterFunc(slowSeed-s.waited, func() {
-			s.shared.Store(true)
-			n.cfg.Log.Info("the state file is still on its way, so peers are asked for the state as well")
-			_ = n.call(func() error { n.core.Stages.ShareSeed(); return nil }) // unless the node has stopped
+			s.slow.Store(true)
+			_ = n.call(func() error { // unless the node has stopped
+				if n.core.Stages.ShareSeed() {
+					n.cfg.Log.Info("the state file is still on its way, so peers are asked for the state as well")
+				}
+				return nil
+			})
 		})
 		defer func() { timer.Stop(); s.waited += time.Since(began) }()
 	}
@@ -344,7 +348,7 @@ func (n *Node) readChunk(s *seed, part proof.Prefix) (*proof.Chunk, error) {
 
 // peersHaveHelped reports that more of the state has come than a seed has brought, since a count of imported bytes.
 func (n *Node) peersHaveHelped(s *seed, before uint64) bool {
-	return s.shared.Load() && n.core.Stages.Status().Counters.StateBytesImported > before+s.importedBytes.Load()
+	return s.slow.Load() && n.core.Stages.Status().Counters.StateBytesImported > before+s.importedBytes.Load()
 }
 
 var errNotNow = errors.New("the stages did not take a chunk")

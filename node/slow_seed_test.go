@@ -38,3 +38,27 @@ func TestASlowSnapshotServerDoesNotHoldANodeBesideAQuickPeer(t *testing.T) {
 		})
 	}
 }
+
+func TestAnArchiveChecksEveryBlockFromItsStateFileHoweverSlowlyThatComes(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	c, first := movedChainOf(t, 100, 10_000)
+	file, err := os.ReadFile(first.Snapshot)
+	must(t, err)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = w.Write(file[:len(file)/2])
+		w.(http.Flusher).Flush()
+		time.Sleep(slowSeed + 5*time.Second)
+		_, _ = w.Write(file[len(file)/2:])
+	}))
+	t.Cleanup(server.Close)
+	cfg := outsideConfig(t, c.source)
+	cfg.Genesis, cfg.Snapshot, cfg.History = first.Genesis, server.URL, AllHistory
+	n := run(t, cfg)
+	if !outsideWithin(2*time.Minute, func() bool { return n.head().Hash() == c.source.head().Hash() }) {
+		t.Fatal("it is", n.Status().Reason)
+	}
+	if base := n.core.Stages.Status().Base; base.Height != 100 {
+		t.Errorf("its base is %s, so it lacks the blocks up to there", base)
+	}
+}

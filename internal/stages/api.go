@@ -121,10 +121,10 @@ func (s *Stages) BeginSeed(height uint64) {
 	s.loop.React()
 }
 
-// ShareSeed has peers asked for the state too, while a slow seed lasts.
-func (s *Stages) ShareSeed() {
-	s.snapshot.ShareSeed()
-	s.loop.React()
+// ShareSeed has peers asked for the state too, while a slow seed lasts. It reports false for an archive, which does not ask them.
+func (s *Stages) ShareSeed() bool {
+	defer s.loop.React()
+	return s.snapshot.ShareSeed()
 }
 
 // VouchForSeed says that every chunk of the seed has been verified. Until then no state is given up for it.

@@ -80,7 +80,7 @@ func TestSkippedBlocksAreNotFetchedOnlyToBeKeptAsExtra(t *testing.T) {
 	}
 }
 
-func TestExtraBlocksGiveWayToASecondState(t *testing.T) {
+func TestExtraBlocksGiveWayToASecondStateOnlyIfThatMakesRoom(t *testing.T) {
 	t.Parallel()
 	w := newWorld()
 	first := w.grow(w.genesis, 4)
@@ -91,16 +91,24 @@ func TestExtraBlocksGiveWayToASecondState(t *testing.T) {
 	tip := n.follow(first, 100)
 	n.wantRecent(tip, 104, 104)
 	before, _ := n.store.Stats()
+	last := tip
+	tip = w.grow(tip, 40)
+	n.firstBlock, n.free = tip.Header.Height-5, func() int64 { return 0 }
+	from := source(t, w, tip)
+	n.certify(tip)
+	n.hear(tip, time.Minute)
+	n.wantWaitForRoom()
+	if _, held := n.Held(); held[0].First != 1 || held[0].Last < last.Header.Height {
+		t.Fatalf("it has only the blocks %v, though all of them would not make room", held)
+	}
+
+	nearly := n.Status().LacksRoomBytes - before.LogBytes/4
 	n.free = func() int64 { // there is room once a quarter of the blocks are gone
 		if now, _ := n.store.Stats(); now.LogBytes < before.LogBytes*3/4 {
 			return 1 << 40
 		}
-		return 1 << 10
+		return nearly
 	}
-	tip = w.grow(tip, 40)
-	n.firstBlock = tip.Header.Height - 5
-	from := source(t, w, tip)
-	n.certify(tip)
 	for range 30 { // the chain goes on, as only a node that saves something compacts its logs
 		tip = w.grow(tip, 1)
 		n.sync(from, tip, 3*time.Second)

@@ -66,17 +66,40 @@ func TestAWaitIsNotBegunAgainAsFinalityMovesAway(t *testing.T) {
 	}
 }
 
-// The limit is the time for which a node may be behind after its start, in the record that first showed this.
-func TestANodeDoesNotIdleOnceEveryPeerHasPrunedItsNextBlock(t *testing.T) {
-	n, from, tip := away(t, 100)
+// awayFor has a node past its checkpoint lack its next block for so long, beside peers that all say that they have pruned it.
+func awayFor(t *testing.T, d time.Duration, stateBytes int64) (n, from *node, tip *block) {
+	n, from, tip = away(t, 100)
+	n.stop()
+	n.size = stateBytes
+	n.mustBoot()
 	n.AskPeersWith(func(height uint64) bool { return height < n.firstBlock })
-	began := n.now
-	for n.Head().Ref() != tip.ref() && n.now.Sub(began) < time.Hour {
-		n.supply(from, tip, time.Second)
+	for end := n.now.Add(d); n.now.Before(end); n.pass(100 * time.Millisecond) {
+		n.serveSome()
+		if _, missing := n.MissingState(); len(missing) > 0 {
+			at := n.world.blocks[n.Certificate().Block]
+			n.OfferChunk(at.ref(), wholeChunk(at), func(error) {})
+		}
 	}
-	n.wantHead(tip)
-	if took := n.now.Sub(began); took > 25*time.Second {
-		t.Errorf("it took %s to reach the tip", took)
+	return n, from, tip
+}
+
+func TestThePeersWordThatABlockIsPrunedSparesNoRootForThirtySeconds(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int64{0, largeStateBytes} {
+		n, from, tip := awayFor(t, 29*time.Second, size)
+		n.firstBlock = 0
+		n.sync(from, tip, 20*time.Second)
+		if n.wantHead(tip); n.Status().Base.Height != 30 {
+			t.Errorf("with a state of %d bytes it has skipped to %s", size, n.Status().Base)
+		}
+	}
+}
+
+func TestANodeIdlesForNoMoreThanThirtySecondsOnceEveryPeerHasPrunedItsNextBlock(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int64{0, largeStateBytes} {
+		n, _, tip := awayFor(t, 34*time.Second, size)
+		n.wantHead(tip.at(n.Certificate().Block.Height))
 	}
 }
 

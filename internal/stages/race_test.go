@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // largeStateBytes is what a node of these tests takes its state for. Peers have only the few keys of the test's world.
@@ -31,13 +32,13 @@ func (n *node) skipLarge(from *node) {
 
 func TestALargeStateIsSkippedAsSoonAsASmallOneIfPeersDeliverAnother(t *testing.T) {
 	t.Parallel()
-	for claims, limit := range map[bool]time.Duration{false: 40 * time.Second, true: 20 * time.Second} {
+	for _, claims := range []bool{false, true} {
 		for _, blocks := range []int{30, 100} {
 			n, from, tip := away(t, blocks)
 			n.size = largeStateBytes
 			n.AskPeersWith(func(uint64) bool { return claims })
 			began := n.now
-			if n.skipLarge(from); n.now.Sub(began) > limit {
+			if n.skipLarge(from); n.now.Sub(began) > 40*time.Second {
 				t.Errorf("%d blocks behind, it had its first chunk after %v", blocks, n.now.Sub(began))
 			}
 			n.sync(from, tip, 20*time.Second)
@@ -92,6 +93,56 @@ func TestBlocksDoNotTakeANodeBackWhileOneIsWithheld(t *testing.T) {
 		t.Fatalf("it is %s, and asks for %v", n.Status().Reason, n.needs())
 	}
 	n.sync(from, tip, 20*time.Second)
+	n.wantState(tip)
+}
+
+func TestMissedBlocksAreNotFetchedIntoTheRoomThatTheNewStateNeeds(t *testing.T) {
+	t.Parallel()
+	n, _, tip := checkpointedAt20(t)
+	n.world.transactionBytes = 50_000
+	tip = n.world.grow(tip, 100)
+	from := source(t, n.world, tip)
+	n.size, n.firstBlock, n.free = largeStateBytes, 150, func() int64 { return 0 }
+	n.certify(tip.at(155))
+	n.hear(tip, 35*time.Second)
+	n.wantWaitForRoom()
+	justEnough := n.Status().LacksRoomBytes + 2<<20 // and the blocks take 5 MB
+	n.free = func() int64 { return justEnough }
+	n.skipLarge(from)
+	if needs := n.needs(); slices.Contains(needs, 100) {
+		t.Errorf("it asks for the blocks %v", needs)
+	}
+	n.sync(from, tip, 20*time.Second)
+	n.wantState(tip)
+}
+
+// Each wait that a snapshot's blocks outlast makes the next longer.
+func TestASnapshotWhoseBlocksTakeMinutesIsFinishedInTheEnd(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	w := newWorld()
+	tip := w.grow(w.genesis, 20, everyTwoSeconds)
+	from := source(t, w, tip)
+	n := start(t, w, stages.Config{Checkpoint: tip.at(10).ref()})
+	n.firstBlock = 1 << 30
+	began, attempts := n.now, 0
+	for !n.HasState() && n.now.Sub(began) < time.Hour {
+		for range 4 { // each quarter is of a later block
+			tip = w.grow(tip, 2, everyTwoSeconds)
+			from.push(tip.after(tip.Header.Height - 2)...)
+			n.certify(tip)
+			n.serveChunk(from)
+		}
+		attempts++
+		for end := n.now.Add(2 * time.Minute); n.Status().SnapshotShare == 1 && n.now.Before(end); {
+			n.serve()
+		}
+		if n.Status().SnapshotShare == 1 {
+			n.firstBlock = 0
+			n.serve()
+		}
+	}
+	t.Log(attempts, "attempts took", n.now.Sub(began))
 	n.wantState(tip)
 }
 
@@ -198,14 +249,21 @@ func TestABacklogThatIsLargerThanTheStateIsSkippedHoweverFastItComes(t *testing.
 	old := w.grow(w.genesis, 10, everyTwoSeconds)
 	w.transactionBytes = 1_000_000
 	tip := w.grow(old, 1300, everyTwoSeconds)
+	from := start(t, w, stages.Config{Checkpoint: tip.ref()})
+	from.certify(tip)
+	from.OfferChunk(tip.ref(), wholeChunk(tip), func(error) {})
+	from.serve()
+	_, drop := from.chunk(tip.Header.Height, proof.Prefix{Len: 8}) // with one in each sample, the state takes four times as long as the blocks
 	for name, c := range map[string]struct {
 		history uint64
 		size    int64
+		drips   bool
 		skips   bool
 	}{
-		"a small state": {history: 100, skips: true},
-		"a large one":   {history: 100, size: largeStateBytes},
-		"an archive":    {},
+		"a small state":           {history: 100, skips: true},
+		"a large one":             {history: 100, size: largeStateBytes},
+		"an archive":              {},
+		"a state that only drips": {history: 100, drips: true},
 	} {
 		n := start(t, w, stages.Config{History: c.history})
 		n.pour(old.after(0))
@@ -215,7 +273,9 @@ func TestABacklogThatIsLargerThanTheStateIsSkippedHoweverFastItComes(t *testing.
 		for began := n.now; n.now.Sub(began) < 30*time.Second && !n.Status().Snapshot; n.pass(500 * time.Millisecond) {
 			n.Heard()
 			n.pour([]*block{tip.at(n.needs()[0])}) // four times as fast as they were signed
-			if _, missing := n.MissingState(); len(missing) > 0 {
+			if _, missing := n.MissingState(); len(missing) > 0 && c.drips {
+				n.OfferChunk(tip.ref(), drop, func(error) {})
+			} else if len(missing) > 0 {
 				n.OfferChunk(tip.ref(), wholeChunk(tip), func(error) {})
 			}
 		}

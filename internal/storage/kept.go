@@ -108,7 +108,7 @@ func (d *OnDisk) SetAside() error {
 	if err := d.CommitSalvage(); err != nil {
 		return err
 	}
-	if d.using == replayDir || (!d.holdsState() && d.lackingBytes() > 0) {
+	if d.using == replayDir || (!d.holdsState() && d.lackingBytes(0) > 0) {
 		return d.Replace()
 	}
 	d.swap.Lock()
@@ -233,21 +233,28 @@ func (d *OnDisk) ReplayBegun() bool { return d.replaying.Load() }
 func (d *OnDisk) MakeRoom() (lackingBytes int64, _ error) {
 	d.swap.RLock()
 	defer d.swap.RUnlock()
-	if a := d.aside.Load(); d.using != topDir && (a == nil || !a.Salvaged) && d.lackingBytes() > 0 {
+	if a := d.aside.Load(); d.using != topDir && (a == nil || !a.Salvaged) && d.lackingBytes(0) > 0 {
 		if err := d.dropUnused(); err != nil {
 			return 0, err
 		}
 	}
-	return d.lackingBytes(), nil
+	return d.lackingBytes(0), nil
 }
 
-// lackingBytes is zero if the disk does not say what is free.
-func (d *OnDisk) lackingBytes() int64 {
+// Spares implements State.
+func (d *OnDisk) Spares(bytes int64) bool {
+	d.swap.RLock()
+	defer d.swap.RUnlock()
+	return d.lackingBytes(bytes) == 0
+}
+
+// lackingBytes is for a replacement and some other bytes. It is zero if the disk does not say what is free.
+func (d *OnDisk) lackingBytes(otherBytes int64) int64 {
 	usage, err := d.options.FS.GetDiskUsage(d.options.Dir)
 	if err != nil {
 		return 0
 	}
-	needed := max(d.bytesIn(topDir)-d.bytesIn(cmp.Or(d.using, incomingDir)), 0) + 2*reserveBytes(usage)
+	needed := max(d.bytesIn(topDir)-d.bytesIn(cmp.Or(d.using, incomingDir)), 0) + 2*reserveBytes(usage) + otherBytes
 	return max(needed-int64(min(usage.AvailBytes, 1<<62)), 0)
 }
 

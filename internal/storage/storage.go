@@ -63,6 +63,8 @@ type Store interface {
 	Compact(keep blockstore.Retention) error
 	// Overdue reports, without waiting, that Compact has a backlog to drop.
 	Overdue(keep blockstore.Retention) bool
+	// BytesBelow says, without waiting, how much disk pruning up to a height would free.
+	BytesBelow(height uint64) int64
 	// OldestWithin is the lowest height from which the blocks take at most so many bytes, and leave a reserve of the disk free.
 	OldestWithin(bytes, reserveBytes int64) uint64
 }
@@ -147,6 +149,8 @@ type State interface {
 	// MakeRoom says how much disk is lacking to finish a replacement as large as the old state. It
 	// first deletes another, if that is unfinished and in the way. It may be called beside any other method.
 	MakeRoom() (lackingBytes int64, _ error)
+	// Spares reports that none would be lacking after so many bytes more had been written. It may be called beside any other method too.
+	Spares(bytes int64) bool
 	// Aside reports, without waiting, on an import that is not in use. Apply deletes a mere download if it needs the room.
 	Aside() (statedb.Progress, bool)
 	// ReplayBegun reports, without waiting, that there is a replay beside the state, in use or not.

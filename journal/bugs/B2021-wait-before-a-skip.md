@@ -1,6 +1,6 @@
 # B2021. A node whose next block every peer had pruned waited for up to 64 minutes before it fetched a state
 
-**Fixed.** It waits for 10 s, whatever the size of its state, and for 30 s if some peer claims the block or the head is below the checkpoint.
+**Fixed.** It waits for 30 s, whatever the size of its state.
 
 ## How it showed
 
@@ -20,8 +20,6 @@ The node [races the blocks against the state](../coming-back.md#the-skip), so a 
 
 ## Tests
 
-`TestANodeDoesNotIdleOnceEveryPeerHasPrunedItsNextBlock`, which was the bug's own test, and `internal/stages/race_test.go`.
+`TestANodeIdlesForNoMoreThanThirtySecondsOnceEveryPeerHasPrunedItsNextBlock`, and `internal/stages/race_test.go`.
 
-## Cost
-
-While no honest holder is connected, liars can begin a skip 20 s sooner. A small state is then replaced before the search has found one, and an archive has a gap until it has.
+The bug's own test wanted the tip within 25 s. A node may skip only after 30 s without its block, so that test asked for a broken promise, and the promise stands: see [B3620](B3620-skip-on-the-peers-word.md).

@@ -754,5 +754,10 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3523](B3523-new-keys-halt-forgotten.md) | A halt under a new finality key was forgotten when the blocks were lost | fixed |
 | [B3524](B3524-saved-heights-fell-after-a-record.md) | The saved heights fell for an instant after a rules record | fixed |
 | [B3560](B3560-useless-parts-put-off-the-salvage.md) | Useless parts kept a damaged node from its salvage, and from the tip | fixed |
+| [B3620](B3620-skip-on-the-peers-word.md) | A node skipped after 10 s, and left roots unchecked, if all its peers claimed to have pruned its next block | fixed |
+| [B3621](B3621-archive-from-a-slow-state-file.md) | An archive that loaded its state file from a URL or a pipe could begin at the tip, and lack the blocks before it | fixed |
+| [B3622](B3622-skip-for-a-slower-state.md) | A node gave up a large backlog that was coming fast, for a state that hardly came at all | fixed |
+| [B3623](B3623-extra-blocks-deleted-in-vain.md) | Thirty seconds without a block deleted all extra blocks, though that made no room for a skip | fixed |
+| [B3624](B3624-missed-blocks-take-the-room.md) | The blocks that raced a download could take its room, so that neither could be finished | fixed |
 
 <!-- end of generated text -->

@@ -258,6 +258,9 @@ func (s *State) ReplayBegun() bool { return false }
 // TakeOver has nothing to replace.
 func (s *State) TakeOver() error { return nil }
 
+// Spares has room for anything.
+func (s *State) Spares(int64) bool { return true }
+
 // MakeRoom finds that nothing is lacking.
 func (s *State) MakeRoom() (int64, error) { return 0, nil }
 

@@ -257,5 +257,8 @@ func (s *Store) Compact(keep blockstore.Retention) error {
 // Overdue reports no backlog, as Compact drops everything at once.
 func (s *Store) Overdue(blockstore.Retention) bool { return false }
 
+// BytesBelow finds nothing to free.
+func (s *Store) BytesBelow(uint64) int64 { return 0 }
+
 // OldestWithin has no room for blocks beyond their count.
 func (s *Store) OldestWithin(int64, int64) uint64 { return math.MaxUint64 }

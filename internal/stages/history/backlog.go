@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -39,26 +40,41 @@ func (r *Repairer) SeekBacklog(first, last uint64) (saved bool) {
 // EndBacklog stops asking for them.
 func (r *Repairer) EndBacklog() { r.backlog = nil }
 
-// lookUp stays under way for ever if a header is lost, since only a node with a state repairs those.
+// errNoRoom keeps the blocks out of the room that the download needs. If they lost the race there, neither could be finished.
+var errNoRoom = errors.New("the disk has no room for them beside the new state")
+
+// lookUp stays under way for ever if there is no room, or if a header is lost, since only a node with a state repairs those.
 func (r *Repairer) lookUp(b *backlog) {
 	b.reading = true
 	run, first, last := r.saver.FinalRun(), b.next, min(b.next+backlogHeights-1, b.last)
-	var line []blockstore.Entry
+	asked := payloadBytes(b.wanted)
+	var found []storage.LostPayload
 	var err error
 	r.loop.Do(machine.Read, machine.Cost{ReadBytes: int(last-first+1) * chain.HeaderBytes}, func() {
+		var line []blockstore.Entry
 		line, err = storage.ReadFinal(r.store, run, first, last)
+		for _, e := range line {
+			if parts := blockstore.Payload &^ e.Parts; parts != 0 {
+				found = append(found, storage.LostPayload{Header: e.Header, Parts: parts})
+			}
+		}
+		if err == nil && len(found) > 0 && !r.state.Spares(asked+payloadBytes(found)) {
+			err = errNoRoom
+		}
 	}, func() {
 		if err != nil {
 			r.loop.Log.Warn("the blocks that the node has missed cannot be asked for", "err", err)
 			return
 		}
-		b.reading, b.next = false, last+1
-		for _, e := range line {
-			if parts := blockstore.Payload &^ e.Parts; parts != 0 {
-				b.wanted = append(b.wanted, storage.LostPayload{Header: e.Header, Parts: parts})
-			}
-		}
+		b.reading, b.next, b.wanted = false, last+1, append(b.wanted, found...)
 	})
+}
+
+func payloadBytes(blocks []storage.LostPayload) (bytes int64) {
+	for _, b := range blocks {
+		bytes += int64(b.Header.PayloadBytes())
+	}
+	return bytes
 }
 
 // find is the index of a wanted block, or -1. The backlog may be nil.

@@ -49,8 +49,13 @@ func (h *History) extraFrom(counted uint64) uint64 {
 	return min(from, counted)
 }
 
-// GiveWay gives up the extra blocks, for a node that lacks the room to skip. It would not keep them across the gap anyway.
-func (h *History) GiveWay() { h.extra.from = math.MaxUint64 }
+// GiveWay gives up the extra blocks if they take the room that a skip lacks. The node would not keep them across the gap anyway.
+func (h *History) GiveWay(lackingBytes int64) {
+	if from := h.countedFrom(); h.config.Extra && from > h.kept.From && h.store.BytesBelow(from) >= lackingBytes {
+		h.loop.Log.Warn("the blocks beyond the least history will be deleted, to make room for a new state", "first", h.kept.From, "last", from-1)
+		h.extra.from = math.MaxUint64
+	}
+}
 
 // measureExtra leaves out a state that is being built again, which is smaller than it will be.
 func (h *History) measureExtra() {

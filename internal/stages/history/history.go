@@ -225,19 +225,24 @@ func (h *History) MayEndAt(end *chain.Header) bool { return h.repairer.judgeComi
 // Prune narrows what is promised to peers to what Config keeps. The saver deletes it later.
 // The gap of a skip stays, since the node keeps every header from its start, and its slice.
 func (h *History) Prune() {
+	from := h.countedFrom()
+	if h.config.Extra && from > h.kept.From {
+		from = h.extraFrom(from)
+	}
+	h.kept.From = max(h.kept.From, from)
+}
+
+// countedFrom is the lowest height that the node must keep, or zero for all.
+func (h *History) countedFrom() uint64 {
 	head, final := h.head.Height(), h.head.Final().Height
 	final = min(final, h.held())
 	if unjudged := h.finality.Unjudged(); len(unjudged) > 0 {
 		final = min(final, unjudged[0].First)
 	}
 	if h.config.Blocks == 0 || head <= h.config.Blocks {
-		return
+		return 0
 	}
-	from := min(head-h.config.Blocks+1, final)
-	if h.config.Extra && from > h.kept.From {
-		from = h.extraFrom(from)
-	}
-	h.kept.From = max(h.kept.From, from)
+	return min(head-h.config.Blocks+1, final)
 }
 
 // keeps reports whether the payload at a height up to the head should be on disk.

@@ -14,7 +14,7 @@ import (
 // only if that shows both that its link is not what holds the blocks up, and that the state would
 // come much sooner than they would. The goal is finality, or the last block that a snapshot needs.
 //
-// A node that is gaining, or that is its own limit, skips if the sample shows that its backlog is larger than the state.
+// A node that is gaining, or that is its own limit, skips if the sample shows that its backlog is larger than the state, and comes more slowly.
 
 const (
 	// leastPeriod is the shortest time over which the blocks' pace is measured. After each sample that
@@ -129,10 +129,10 @@ func (r *Recovery) watchPace(target int) {
 			return
 		}
 	case sampling:
-		if s := r.snapshot.EndSample(); p.isLosing() {
-			p.outrun = outruns(s, r.lastWhole().BytesSince(p.from), p.blocks, lacking)
+		if s, to := r.snapshot.EndSample(), r.lastWhole(); p.isLosing() {
+			p.outrun = outruns(s, to.BytesSince(p.from), p.blocks, lacking)
 		} else {
-			p.outrun = s.Share > 0 && r.backlogOutweighs(lacking, float64(s.Bytes)/s.Share)
+			p.outrun = isQuicker(s, to.Height-min(to.Height, p.from.Height), lacking) && r.backlogOutweighs(lacking, float64(s.Bytes)/s.Share)
 		}
 		if !p.outrun {
 			p.samples++
@@ -182,6 +182,11 @@ func (r *Recovery) endPeriod() {
 	seconds := r.loop.Now().Sub(p.began).Seconds()
 	signed := float64(to.TimeMs-min(to.TimeMs, p.from.TimeMs)) / 1000
 	p.blocks = rate{float64(to.Height-p.from.Height) / seconds, float64(to.BytesSince(p.from)) / seconds, signed / seconds}
+}
+
+// isQuicker reports that the state would come sooner than the blocks that are lacking, if so many have come beside its sample.
+func isQuicker(s snapshot.Sample, blocks, lacking uint64) bool {
+	return s.Share == 1 || s.Share*float64(lacking) > float64(blocks)
 }
 
 // outruns reports whether a sample, beside which some bytes of blocks have come, shows the state

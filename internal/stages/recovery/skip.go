@@ -22,7 +22,7 @@ const (
 	// skipTimeout is how long the next block is waited for, whatever peers claim to hold.
 	skipTimeout = 30 * time.Second
 	// seekTime into that wait, the next block's header is asked for before all others. The search
-	// for other peers has had a few rounds by then, so the wait may end if all say that they have pruned the block.
+	// for other peers has had a few rounds by then, so a small snapshot's wait may end if all say that they have pruned the block.
 	seekTime = 10 * time.Second
 	// A snapshot that lacks more than nearBlocks must get leastBlocks of them in each wait.
 	nearBlocks  = 64
@@ -218,13 +218,10 @@ func (r *Recovery) skipOnceIdle(target int, why string) {
 	}
 }
 
-// heedsClaims reports that the wait may end early on the peers' word. One honest peer that has the block outweighs
-// all others, and liars cost little: the old state is kept, and a snapshot must be small, and have no part of the node's own state.
+// heedsClaims reports that the wait may end early on the peers' word. That is so only for a small snapshot that has no part of
+// the node's own state. A node with a state would check fewer roots for it, so it always waits for the whole skipTimeout.
 func (r *Recovery) heedsClaims() bool {
-	if r.allHavePruned == nil || r.skipTarget() != 0 {
-		return false
-	}
-	return r.pastCheckpoint() || (r.head.Importing() && r.isSmall() && r.history.CheckedHeight() < r.snapshot.Floor())
+	return r.allHavePruned != nil && r.skipTarget() == 0 && r.head.Importing() && r.isSmall() && r.history.CheckedHeight() < r.snapshot.Floor()
 }
 
 func (r *Recovery) isSmall() bool {
@@ -260,7 +257,7 @@ func (r *Recovery) checkRoomToSkip() {
 		r.room.resting = false
 		r.skipTimer.hasRoom = r.loop.Succeeded(err) && r.mayNeedRoom() && !r.awaitRoom(lacking)
 		if r.room.lackingBytes > 0 {
-			r.history.GiveWay()
+			r.history.GiveWay(r.room.lackingBytes)
 		}
 	})
 }

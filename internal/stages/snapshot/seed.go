@@ -69,8 +69,12 @@ func (s *Syncer) BeginSeed(height uint64) {
 	s.config.Seed, s.way, s.seedIsWhole, s.seedIsSlow = height, nil, false, false
 }
 
-// ShareSeed has peers asked beside the seed, for the parts that it would reach last.
-func (s *Syncer) ShareSeed() { s.seedIsSlow = true }
+// ShareSeed has peers asked beside the seed, for the parts that it would reach last, and reports whether it has.
+// An archive waits, since their parts are of later blocks, and it would neither check nor keep those in between.
+func (s *Syncer) ShareSeed() bool {
+	s.seedIsSlow = !s.history.IsArchive()
+	return s.seedIsSlow
+}
 
 // VouchForSeed notes that every chunk of the seed has been verified.
 func (s *Syncer) VouchForSeed() { s.seedIsWhole = true }

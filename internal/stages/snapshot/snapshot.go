@@ -74,7 +74,7 @@ type Syncer struct {
 	early       []earlyChunk // in order of arrival
 	way         *seedWay     // nil until it is asked for
 	seedIsWhole bool
-	seedIsSlow  bool // so peers are asked too
+	seedIsSlow  bool // and peers are asked too
 	unfinished  bool
 	counters    Counters
 }

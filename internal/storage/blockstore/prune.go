@@ -3,6 +3,7 @@ package blockstore
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 )
 
@@ -133,16 +134,22 @@ func (s *Store) loadPages(segments []segment) error {
 // Overdue reports whether Compact would delete as much as one call may.
 func (s *Store) Overdue(keep Retention) bool { return len(s.due(keep)) == maxRetired }
 
+// BytesBelow is what the sealed segments take that pruning up to a height would retire. It does not wait for the disk.
+func (s *Store) BytesBelow(height uint64) (bytes int64) {
+	for _, m := range *s.sealed.Load() {
+		if m.Due != 0 && m.Due < height {
+			bytes += int64(m.Bytes)
+		}
+	}
+	return bytes
+}
+
 // OldestWithin is the lowest height from which the blocks take at most so many bytes, and leave a reserve of the
 // disk free. It is zero if all do. It counts the sealed segments, each at the height at which it would be pruned.
 func (s *Store) OldestWithin(bytes, reserveBytes int64) uint64 {
 	prunable := slices.DeleteFunc(slices.Clone(*s.sealed.Load()), func(m summary) bool { return m.Due == 0 })
 	slices.SortFunc(prunable, func(a, b summary) int { return cmp.Compare(a.Due, b.Due) })
-	var held int64
-	for _, m := range prunable {
-		held += int64(m.Bytes)
-	}
-	excess := held - bytes
+	excess := s.BytesBelow(math.MaxUint64) - bytes
 	if usage, err := s.logs.fs.GetDiskUsage(s.logs.path); err == nil && usage.AvailBytes < uint64(reserveBytes) {
 		excess = max(excess, reserveBytes-int64(usage.AvailBytes))
 	}
