@@ -79,10 +79,10 @@ For 10 s around a change a bad signature is ignored. Muting, which is what diffe
 
 Real processes: three signers, four nodes and a watcher, all on two cores of a busy machine, by `TestKeysChangeByTheRunbookWhileEveryNodeRuns`. No node banned a peer or missed a block in a rotation.
 
-| | 20 kB every 100 ms, worst of 4 runs | 500 kB every 400 ms, streamed, one run | Limit |
+| | 20 kB every 100 ms, worst of 5 runs | 500 kB every 400 ms, streamed, one run | Limit |
 |---|---:|---:|---:|
 | Longest wait for a block in a rotation, with a signer down | 158 ms | 502 ms | 1 s |
-| The same in a change of the finality key | 137 ms | 516 ms | 1 s |
+| The same in a change of the finality key | 144 ms | 516 ms | 1 s |
 | From a revocation until every node answers on the true chain, with one killed meanwhile | 0.62 s | 1.2 s | 10 s |
 | From the record until every node has left a wrong certificate, with the leader killed | 2.5 s | 3.5 s | |
 
@@ -96,6 +96,8 @@ Five faults were found, most of them in what outlives the stages and a real star
 
 For the last, every node of 520 swarm runs made its stages again at random moments, most often while it had no state or a damaged one. The check against needless refusals was left out, since such a node needs a new proof. No run had a wrong answer or lost a block.
 One small fault remains: an answer that arrives while the stages are stopped is dropped, and in 4 runs was asked for again over 3 s after it had come. In an earlier run a node with a damaged state and no finality at all was still waiting at the end; I did not show that it would have waited without the restarts.
+
+With five joining nodes on one address, twelve changes of key in a few seconds, the race detector and a starved machine, two runs still took over 40 s after B3520 was fixed. Their supplier was not answering in time. I suspect its limit on what one host may cancel, and did not confirm that. The test that is kept has two nodes, on two addresses.
 
 ## Finality by m of n
 
