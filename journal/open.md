@@ -101,7 +101,7 @@ Each belongs to an open bug, or to [a known way to fail](fates.md) that later tr
   If that peer is punched it cannot introduce them ([hole-punching.md](hole-punching.md#sybils-use-up-the-introductions)).
 - `K52`: A node with eight or more peers still drops a punched peer that fails only because it has been cut off, and that peer cannot dial it again. The relay should withdraw stripes that it cannot supply, and so not be blamed.
 - `K67`: With three neighbours, `onenode` often sees blocks arrive seconds late, even without load. Whether `unread-changes` makes that worse is not settled.
-- `K34`: `betrayal-in-reorg` takes 15 s on 1,000 nodes, against its limit of 10, and under 8 on 128 ([backlog.md](backlog.md)). A third of what a slow node receives in a backlog is waste from moving routes.
+- `K34`: `betrayal-in-reorg` took 15 s on 1,000 nodes, against its limit of 10, and has not been run there since [the rules for a backlog](reorg-at-link-speed.md). On 480 nodes it takes 8 to 9 s.
   Offers are out of date in a backlog. The penalty that spreads stripes over parents only limits the harm of that, and has been priced only on 100 to 128 nodes.
 - `K42`: Depths in offers are believed ([what that and other lies gain](lying-to-the-relay.md)). Liars can lengthen tolls, put off a search for peers for two minutes, or have a thin publisher blame an honest root ([the review](review-of-changed-tests.md#the-deletion-of-the-modes)).
 

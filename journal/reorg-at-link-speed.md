@@ -29,6 +29,17 @@ Cells are seconds until the last node is on the new chain, on 150 or 160 nodes a
 Stopping the moves had been [tried alone](backlog.md), and so had the sweep, and each was dropped. The first saves the bytes and leaves stragglers, and the second only cures stragglers.
 A node counts its downlink as full only if chunks that it needs take half of it, so parents cannot keep their stripes by claiming to be held back.
 
+## With all the rules
+
+On 480 nodes a reorg takes 4.6, 4.7 and 4.7 s (seeds 71 to 73), where seed 71 took 5.9. **With Sybils it takes 8.1 and 8.8 s (seeds 71 and 72), and misses the limit of 8.** It took 8.8 on seed 71 before. On 160 nodes it takes 6.4, 6.4 and 6.5.
+
+In a traced run of 8.1 s, 99% of the nodes needed under 7. The last two got next to nothing for the first second, while they replaced their parents, and then needed their link for the branch and three newer blocks.
+One then held 30 chunks of every segment on a full downlink. It had 33 stripes, three of them dead, and no segment was completed that could have passed another. Judging a silent stripe on a full downlink is the next thing to try.
+
+**Worlds and attacks.** Twelve fresh worlds with runs or clumps of blocks, from seed 7720000, were cut to 70 nodes. They ran with the old rules, with those and their chances drawn again, and with the new rules but for asking again.
+By p99, the new rules were within a tenth of one of the two old runs in ten worlds. They were better in one, and worse in one: 1.3 s against 1.0 and 0.7. With asking again that world gave 0.9 and 0.6, and four others that were run again hardly moved.
+So the worlds show no gain and no loss. Nor did `drip-leech`, `modest-leech` and `feigned-queue`, on 90 nodes and one seed.
+
 ## One block every 138 ms
 
 A real node on 100 Mbit/s got a reorg's blocks every 138 ms, where its link needs 100. Its 55 neighbours had the same links, so all uplinks together had no more room than the downlinks.

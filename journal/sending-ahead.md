@@ -66,8 +66,8 @@ The last rule needs no signer: one chunk has the signature, and the rest follows
 1.9 to 2.6 s to 0.2 to 0.3 (seeds 1 to 8). It cannot replace the first, since it needs a chunk of each segment, and the cuts.
 The figures that follow are from before it. Seeds 73 and 74 gave 1.8 and 1.6 s, and streamed 2.4 and 2.0.
 
-On 12 real processes with five members, two leaders lost power or froze a second apart, 25 to 70 ms after signing. The worst pair was 0.86 to 1.09 s in six runs, half of them streamed.
-When four of nine other nodes restarted it was 0.48 to 0.72 s in three runs. When a third of 100 simulated nodes did, it was 0.57, 0.72 and **1.04 s**.
+On 12 real processes with five members, two leaders lost power or froze a second apart, 25 to 70 ms after signing. The worst pair was 0.86 to 1.09 s in six runs, half of them streamed, and with the last rule 0.96 to 1.27 s in four.
+When four of nine other nodes restarted it was 0.48 to 0.72 s in three runs. When a third of 100 simulated nodes did, it was 0.57, 0.72 and **1.04 s**. The seed of the last gave 0.72 with the last rule.
 
 **Wrong guesses.**
 
