@@ -8,7 +8,7 @@ Members save any block, so a leader with an old file could have a majority confi
 
 1. **The journal records the keys.** They change when a majority runs with another file. A leader signs only what its own file and those keys agree on. This replaces the reasoning about which member's file finality had refuted, and who might stand in for whom.
 2. **A member names its keys in every call,** and one that restarts must call before it takes part in Raft. So the leader knows of a new file before that member saves a block.
-3. **Confirmed blocks are given up for their key only if no member with peers stands by them.** Before, a leader with the old file held on to the lead for that purpose, and a failover ended the protection.
+3. **Confirmed blocks are given up for their key only if no member with peers stands by them.** Before, a leader with the old file held on to the lead for that purpose, and a failover ended the protection. A member that has just restarted counts as having peers: a first version did not count it, and gave blocks up in one run of 25.
 
 | Option | Result |
 |---|---|

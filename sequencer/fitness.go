@@ -119,7 +119,11 @@ func (m *member) obstacle() error {
 	if lead, _ := m.log.Lead(); !lead.Mine && time.Since(last.at) > stepTime {
 		return fmt.Errorf("for %s its state or its engine has been catching up or hanging, or Lead has not been called", time.Since(last.at).Round(time.Second))
 	}
-	return cmp.Or(m.checkStep(), m.lease.check(), last.err, m.conflict(), m.publisher.failure(), m.contact.check(time.Time{}))
+	stopped := last.err
+	if !errors.As(stopped, new(*Conflict)) { // a standby's own failure may follow from it, and must not hide the cure
+		stopped = errors.Join(m.conflict(), stopped)
+	}
+	return cmp.Or(m.checkStep(), m.lease.check(), stopped, m.publisher.failure(), m.contact.check(time.Time{}))
 }
 
 // passUnusedLead keeps the chain from waiting for a member that is elected while it is far

@@ -93,7 +93,8 @@ func (m *member) checkDisowned(h *chain.Header, hearsPeers bool) error {
 		return fmt.Errorf("%w to find too that block %s is of a retired key or of another chain; give them all the same genesis file", errAwaitsOthers, h.Ref())
 	}
 	if slices.ContainsFunc(others, func(s journal.Standing) bool {
-		return takes(m.cfg.Genesis, s.Sequencers, h) && (s.HasPeers || !hearsPeers)
+		isolated := s.Neighbours != nil && !s.HasPeers // which only a node that has answered can show
+		return takes(m.cfg.Genesis, s.Sequencers, h) && (!isolated || !hearsPeers)
 	}) {
 		return &Conflict{h.Ref(), fmt.Errorf("%w, since another member's genesis file takes confirmed block %s, which this member's disowns; "+
 			"restart every member and its node with the file that is right", errAwaitsOthers, h.Ref())}
