@@ -31,7 +31,7 @@ A node counts its downlink as full only if chunks that it needs take half of it,
 
 ## With all the rules
 
-On 480 nodes a reorg takes 4.6, 4.7 and 4.7 s (seeds 71 to 73), where seed 71 took 5.9. **With Sybils it takes 8.1 and 8.8 s (seeds 71 and 72), and misses the limit of 8.** It took 8.8 on seed 71 before. On 160 nodes it takes 6.4, 6.4 and 6.5.
+On 480 nodes a reorg takes 4.6, 4.7 and 4.7 s (seeds 71 to 73), where seed 71 took 5.9. **With Sybils it takes 8.1, 8.8 and 8.2 s (seeds 71 to 73), and misses the limit of 8.** It took 8.8 on seed 71 before. On 160 nodes it takes 6.4, 6.4 and 6.5.
 
 In a traced run of 8.1 s, 99% of the nodes needed under 7. The last two got next to nothing for the first second, while they replaced their parents, and then needed their link for the branch and three newer blocks.
 One then held 30 chunks of every segment on a full downlink. It had 33 stripes, three of them dead, and no segment was completed that could have passed another. Judging a silent stripe on a full downlink is the next thing to try.
