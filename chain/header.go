@@ -179,3 +179,15 @@ func (h *Header) CheckParent(parent *Header) error {
 	}
 	return h.CheckLimits()
 }
+
+// signedBy checks a signature, and skips the work if it has passed before.
+func signedBy(key *Bytes, hash Hash, signature []byte, passed *atomic.Pointer[Bytes]) bool {
+	if known := passed.Load(); known != nil && bytes.Equal(*known, *key) {
+		return true
+	}
+	if !ed25519.Verify(ed25519.PublicKey(*key), hash[:], signature) {
+		return false
+	}
+	passed.Store(key)
+	return true
+}

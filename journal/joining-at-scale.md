@@ -62,13 +62,14 @@ The bound is about 2 s a GB. Before these changes a server spent 1.6 s in sendin
 
 | Way | One signature | Accepts what `crypto/ed25519` does |
 |---|---|---|
-| `crypto/ed25519` | 68 µs | |
-| **`curve25519-voi`, with its options for that, and a prepared key** | 33 µs | yes |
+| **`crypto/ed25519`** | 68 µs | |
+| `curve25519-voi`, with its options for that, and a prepared key | 33 µs | yes |
 | Its batches of 64 | 17 to 25 µs | no: a batch must multiply by the cofactor |
 | Tables of our own for the key | not built | it would be our own cryptography |
 
-Nine million headers went from 210 s to 138 on three cores, one run each. Tests compare the two on keys and nonces with parts of small order, every encoding of the small points, unreduced scalars and flipped bits. The first two fail under the library's cofactored options.
-**Its last commit is of September 2023.** One call in `chain/signature.go` uses it, so it is easily dropped.
+The second was built in ab54297b, "Check the signatures of headers and certificates with a prepared key". Nine million headers went from 210 s to 138 on three busy cores, one run each.
+Its tests found that the two agree on keys and nonces with parts of small order, every encoding of the small points, unreduced scalars and flipped bits.
+**It was reverted.** The library's last commit is of September 2023, so it is not well kept, and this check is the node's root of trust.
 
 Fetching the state while the headers link would hide all of that time, and was not built. Chunks would then be imported under a certificate that is not yet tied to the checkpoint, and every path of a restart would have to allow for that.
-It would save about 2 minutes of 50 for a checkpoint that is ten days old, and nothing for a recent one.
+It would save about 3 minutes of 50 for a checkpoint that is ten days old, and nothing for a recent one.
