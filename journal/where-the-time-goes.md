@@ -53,3 +53,7 @@ The run does not say which queue that was. The near member's machine was the slo
 A node's work cannot be moved to another, so the only cure is less CPU for each block: 161 ms on the brief's chain here, and 94 at the peak.
 
 So the order of work is the commit, then the node's CPU, and the relay last.
+
+## After it
+
+The first question is whether commits still queue at the peak on real machines, and in which step. On one machine they do not. That needs only the three signers and a few nodes, so a cluster of twelve comes before the large one.
