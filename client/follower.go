@@ -27,6 +27,8 @@ const (
 	// The pause between attempts doubles from the first of these to the second.
 	firstPause   = 20 * time.Millisecond
 	longestPause = time.Second
+	// moreRefusals must come in a row beyond one for each node, since a balancer may pick the same few for a while.
+	moreRefusals = 20
 	// denseBlocks of the newest are all named when resuming, and then ever fewer.
 	denseBlocks = 16
 	// mostDenseBlocks are, once a node has found none of those. Nodes take a list of 4,096.
@@ -48,8 +50,8 @@ type Follower struct {
 	Applied []chain.Ref
 	// Silence is how long a node may say nothing before another is tried, which costs
 	// only a reconnection. Next gives up once every node has said that the blocks are no
-	// longer retained, and none has said anything else for that long. A node that is only
-	// behind does not count. Zero is DefaultSilence.
+	// longer retained, and none has said anything else for that long, in over twenty tries. A node
+	// that is only behind does not count. Zero is DefaultSilence.
 	Silence time.Duration
 	// Retrying, if set, hears of each failure that Next will try to get past.
 	Retrying func(error)
@@ -102,12 +104,11 @@ func (f *Follower) Next(ctx context.Context) (api.ChangeEvent, error) {
 		}
 		if willNeverServe(err) && !sparing {
 			refusals++
-			f.refused = true
+			f.refused, pause = true, min(pause, max(silence/moreRefusals, firstPause))
 		} else {
 			refusals = 0
 		}
-		// The first refusal may have been of the short list, so that node is asked again.
-		nobodyServes := refusals > len(f.Nodes) && time.Since(prunedSince) > silence
+		nobodyServes := refusals > len(f.Nodes)+moreRefusals && time.Since(prunedSince) > silence
 		switch {
 		case ctx.Err() != nil:
 			return api.ChangeEvent{}, ctx.Err()

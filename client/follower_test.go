@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,6 +72,18 @@ func TestAFollowerAsksEveryNodeBeforeItGivesUp(t *testing.T) {
 		say(ctx, conn, subscribed, applyAfter(blockAt(0)))
 	}))
 	wantEvent(t, f)
+}
+
+func TestAFollowerAsksABalancerOftenBeforeItGivesUp(t *testing.T) {
+	var calls atomic.Int32
+	balancer := scriptedNode(t, func(ctx context.Context, conn *websocket.Conn, _ string) {
+		if calls.Add(1) < 20 {
+			say(ctx, conn, pruned)
+		} else {
+			say(ctx, conn, subscribed, applyAfter(blockAt(0)))
+		}
+	})
+	wantEvent(t, &client.Follower{Nodes: []*client.Client{balancer}, Applied: []chain.Ref{blockAt(0)}, Silence: time.Second})
 }
 
 func TestAFollowerGivesUpOnNodesThatAreTooOldOnlyIfAllAre(t *testing.T) {
