@@ -364,3 +364,40 @@ func TestAStaleFileDoesNotBringAWrongCertificateBack(t *testing.T) {
 		}
 	}
 }
+
+// Each record makes the stages again, and the second must not forget what the first has left to undo.
+func TestASubscriberGetsItsUndosAfterASecondRecordAndFinalityAboveTheFork(t *testing.T) {
+	for _, finalized := range []string{"before the record", "by the record", "after the record"} {
+		n := run(t, ruledConfig(vfs.NewMem()))
+		certified := grow(t, keys.SequencerKey, "true", 3, n)
+		grow(t, keys.SequencerKey, "stolen", 2, n)
+		changes, err := n.Changes(api.Filter{})
+		must(t, err)
+		must(t, n.SubmitRules(t.Context(), rotationOf(n, 4, heir.SequencerKey), true))
+		awaitAnswer(t, n, "true3")
+		final := grow(t, heir.SequencerKey, "heir", 2, n)
+		finalize := func(key ed25519.PrivateKey) {
+			must(t, n.ForceCertificate(t.Context(), chain.SignCertificate(final.Network, final.Ref(), key)))
+			await(t, "finality", func() bool { return n.Status().Finalized == final.Ref() })
+		}
+		if finalized == "before the record" {
+			finalize(keys.FinalityKey)
+		}
+		if finalized != "after the record" {
+			certified = final
+		}
+		must(t, n.ForceCertificate(t.Context(), certificateOf(&chain.Header{Fields: chain.Fields{Height: 99}})))
+		must(t, n.SubmitRules(t.Context(), finalityChangeOf(n, certified.Ref()), true))
+		finalize(heir.FinalityKey)
+		grow(t, heir.SequencerKey, "heir", 1, n)
+		grow(t, heir.SequencerKey, "heir", 1, n) // by which the state has heard of it
+
+		for _, want := range []string{"undo stolen4", "undo true3", "apply heir4"} {
+			event, err := changes.Next(t.Context())
+			if err != nil || fmt.Sprintf("%s %s", event.Type, []byte(*event.Changes[0].Value)) != want {
+				t.Errorf("with finality %s: want %s, got %+v, %v", finalized, want, event, err)
+				break
+			}
+		}
+	}
+}

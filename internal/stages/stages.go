@@ -113,7 +113,7 @@ func fit(disk *storage.VoidHider, st storage.State, terms finality.Config) (*fin
 // build makes the stages from what is on disk, and starts them.
 func (s *Stages) build(plan *finality.Plan) error {
 	s.config.Genesis, s.keys = plan.Genesis, keys{lacking: plan.LacksRules, changed: s.keys.changed}
-	env, config, former := s.env, s.config, s.loop
+	env, config, former, formerApplier := s.env, s.config, s.loop, s.applier
 	s.newSettings = !config.Offline && !config.isRecordedIn(plan.Progress)
 	s.loop = loop.New(env, s.log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
 	if former != nil {
@@ -163,6 +163,7 @@ func (s *Stages) build(plan *finality.Plan) error {
 		return err
 	}
 	if former != nil {
+		s.applier.InheritForks(formerApplier)
 		s.announceHead(s.view.Latest())
 	}
 	s.loop.React()

@@ -189,6 +189,7 @@ func (c *Changes) undoOne(ctx context.Context, status stages.Status) (*Event, er
 	if canonical || err != nil || fork.Height < c.final.Height {
 		return nil, cmp.Or(err, errNoEvent)
 	}
+	c.feed.chain.KeepFork(fork.Height)
 	jsonrpc.AnotherFollows(ctx)
 	c.at = parent
 	event := c.event(api.Undo, block, lower(status.Finalized, fork))

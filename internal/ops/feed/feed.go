@@ -28,6 +28,7 @@ type Chain interface {
 	Search(hashes []chain.Hash, lowest uint64) iter.Seq2[[]chain.Ref, error]
 	Parent(*chain.Header) (*chain.Header, error)
 	Diff(*chain.Header) (*chain.Diff, error)
+	KeepFork(height uint64)
 	Overwritten(block chain.Ref, keys [][]byte, maxBytes int, onDisk func(read func())) ([][]byte, error)
 	Values(at chain.Ref, keys [][]byte, idle func(wait func())) ([][]byte, error)
 }

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -84,7 +85,7 @@ func (l *loader) await(ctx context.Context, id diffID, need float64, read func()
 			jsonrpc.Idle(ctx)(func() { <-g.loaded })
 		}
 		if diff != nil || err != nil || ended != nil {
-			return diff, errors.Join(err, ended)
+			return diff, cmp.Or(ended, err)
 		}
 	}
 }

@@ -34,6 +34,14 @@ func (a *Applier) KeepFork(at *node) {
 	}
 }
 
+// InheritForks takes over those of the applier that this one replaces. Their trees count bytes from different starts, and have about the same root.
+func (a *Applier) InheritForks(former *Applier) {
+	for _, k := range former.forks.kept {
+		k.chainBytes += a.tree.Root().ChainBytes() - former.tree.Root().ChainBytes()
+		a.forks.kept = append(a.forks.kept, k)
+	}
+}
+
 // ageForks gives up those that have had their time. Each has all of it again after the node was not live,
 // and after an undo was read from it, since a deep reorg can take longer than that to undo.
 func (a *Applier) ageForks() {
@@ -59,7 +67,7 @@ func (f *forks) giveUpFarBelow(final *node) {
 		if k.height >= final.Height {
 			return false
 		}
-		return max(final.ChainBytes()-k.chainBytes, (final.Height-k.height)*forkBlockBytes) > maxForkBytes
+		return max(int64(final.ChainBytes()-k.chainBytes), int64(final.Height-k.height)*forkBlockBytes) > maxForkBytes
 	})
 }
 

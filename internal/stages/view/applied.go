@@ -114,6 +114,9 @@ func (a Applied) Diff(h *chain.Header) (*chain.Diff, error) {
 	return nil, a.unknown(err)
 }
 
+// KeepFork gives the state at the fork of a reorg all of its time again, for a reader who is still on the way there.
+func (a Applied) KeepFork(height uint64) { a.holds.valuesRead.LoadOrStore(height, nil) }
+
 // Overwritten reads what the first of some keys held before a removed block that wrote them, up to about maxBytes. It works
 // for as long as Values does at the fork, unless the state has been repaired since it had that block. It fails with ErrPruned.
 func (a Applied) Overwritten(block chain.Ref, keys [][]byte, maxBytes int, onDisk func(read func())) ([][]byte, error) {
@@ -122,7 +125,7 @@ func (a Applied) Overwritten(block chain.Ref, keys [][]byte, maxBytes int, onDis
 		return nil, ErrPruned
 	}
 	if err == nil {
-		a.holds.valuesRead.Store(fork, nil)
+		a.KeepFork(fork)
 	}
 	return values, err
 }
@@ -138,6 +141,6 @@ func (a Applied) Values(at chain.Ref, keys [][]byte, idle func(wait func())) ([]
 	if err != nil {
 		return nil, a.unknown(err)
 	}
-	a.holds.valuesRead.Store(at.Height, nil)
+	a.KeepFork(at.Height)
 	return values, nil
 }

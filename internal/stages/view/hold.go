@@ -163,7 +163,7 @@ func (v *View) Keep(h *chain.Header, reader Selector) (read func(keys [][]byte, 
 	}, release
 }
 
-// TakeValuesRead returns the heights of the forks that Applied.Values and Applied.Overwritten have needed since the last call.
+// TakeValuesRead returns the heights of the forks that Applied.KeepFork has been given since the last call.
 func (w *Writer) TakeValuesRead() (heights []uint64) {
 	for height := range w.view.holds.valuesRead.Range {
 		w.view.holds.valuesRead.Delete(height)

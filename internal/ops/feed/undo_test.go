@@ -1,0 +1,58 @@
+package feed
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
+)
+
+// unwound is a chain at its first block, which has left a branch. Each of those blocks wrote one key.
+type unwound struct {
+	Chain
+	blocks []*chain.Header
+	kept   []uint64
+}
+
+func newUnwound(depth uint64) *unwound {
+	c := &unwound{blocks: []*chain.Header{new(chain.Header)}}
+	for height := range depth {
+		c.blocks = append(c.blocks, (&chain.Fields{Height: height + 1, Parent: c.blocks[height].Hash()}).Unsigned())
+	}
+	return c
+}
+
+func (c *unwound) Status() stages.Status {
+	return stages.Status{Mode: stages.Live, Finalized: c.blocks[0], Head: c.blocks[0]}
+}
+
+func (c *unwound) Header(at stages.Selector) (*chain.Header, error) {
+	if *at.Height > 0 {
+		return nil, stages.ErrUnknown
+	}
+	return c.blocks[0], nil
+}
+
+func (c *unwound) Parent(h *chain.Header) (*chain.Header, error) { return c.blocks[h.Height-1], nil }
+
+func (c *unwound) Diff(h *chain.Header) (*chain.Diff, error) {
+	return chain.NewDiff([]chain.Write{{Key: []byte{byte(h.Height)}, Value: []byte{1}}}), nil
+}
+
+func (c *unwound) KeepFork(height uint64) { c.kept = append(c.kept, height) }
+
+// Neither an empty undo nor one from the cache reads the state, and after two reorgs its history may be of the higher fork.
+func TestEveryUndoKeepsTheForkThatItsSubscriberIsBoundFor(t *testing.T) {
+	from := newUnwound(3)
+	c := Changes{feed: New(from), filter: filter{prefixes: [][]byte{[]byte("never")}}, at: from.blocks[3], final: from.blocks[0].Ref()}
+	for range 3 {
+		if event, err := c.Next(t.Context()); err != nil || event.Type != api.Undo {
+			t.Fatalf("it got %+v, %v", event, err)
+		}
+	}
+	if !slices.Equal(from.kept, []uint64{0, 0, 0}) {
+		t.Errorf("it has kept %v", from.kept)
+	}
+}
