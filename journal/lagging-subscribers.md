@@ -31,7 +31,7 @@ An undo is then a look-up for each key, whatever the depth. Its changes come in 
 
 An index of the branch in the feed would have taken 100 MB for 12 million writes, and a read at the fork for each new key. It was not built.
 
-A state that has been repaired or rebuilt lacks those tables. The walk stays for that case, one page at a time, and is as slow as before.
+A state that has been repaired or rebuilt lacks those tables. The walk stays for that case, one page at a time. It is [quadratic for a wide filter](bugs/B3604-narrow-undos-became-quadratic-after-a-repair.md).
 
 The search for the fork, which only reads headers, is shared without a lock: each subscriber notes how far it has come, and goes on from the furthest.
 

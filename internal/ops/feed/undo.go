@@ -189,7 +189,7 @@ func (d *draftPage) yield(ctx context.Context) error {
 }
 
 // walk finds the values from some place on without the state's history of the block, which a repair of the state loses. What
-// a block overwrote was either written earlier on its branch, or is still in the state at the fork. Each page costs a read of the whole branch.
+// a block overwrote was either written earlier on its branch, or is still in the state at the fork. Each page costs a pass over the whole branch.
 func (d *draftPage) walk(ctx context.Context, block *chain.Header, from int) error {
 	open := map[string]int{}
 	for place := from; place < len(d.page.restored); place++ {
@@ -207,11 +207,11 @@ func (d *draftPage) walk(ctx context.Context, block *chain.Header, from int) err
 		if canonical {
 			return d.fillFromFork(ctx, parent, open)
 		}
-		diff, err := d.feed.diff(ctx, parent, true, d.id.start)
+		writes, err := d.writtenBy(ctx, parent)
 		if err != nil {
 			return err
 		}
-		for _, w := range d.filter.match(diff, 0) {
+		for _, w := range writes {
 			if place, found := open[string(w.Key)]; found {
 				delete(open, string(w.Key))
 				d.fill(place, bytes.Clone(valueOf(w)))
@@ -222,6 +222,34 @@ func (d *draftPage) walk(ctx context.Context, block *chain.Header, from int) err
 		}
 	}
 	return nil
+}
+
+// ownWrites, as a page's start, names what its block wrote in place of what it overwrote.
+const ownWrites = -1
+
+// writtenBy returns the writes of a block that the filter selects, which must not be kept during a wait.
+// If they are few the cache gets a copy, since the walk from each later block comes by.
+func (d *draftPage) writtenBy(ctx context.Context, block *chain.Header) ([]api.Write, error) {
+	id := pageID{d.filter.id, block.Hash(), ownWrites}
+	if page, found := d.feed.undos.Get(id); found {
+		return page.restored, nil
+	}
+	diff, err := d.feed.diff(ctx, block, true, d.id.start)
+	if err != nil {
+		return nil, err
+	}
+	page := &undoPage{restored: d.filter.match(diff, 0)}
+	for _, w := range page.restored {
+		page.payloadBytes += len(w.Key) + len(valueOf(w))
+	}
+	if page.isSmall() {
+		page.restored = slices.Clone(page.restored)
+		for i, w := range page.restored {
+			page.restored[i] = api.Write{Key: bytes.Clone(w.Key), Value: api.OrNull(bytes.Clone(valueOf(w)))}
+		}
+		d.feed.undos.Put(id, page)
+	}
+	return page.restored, nil
 }
 
 func (d *draftPage) fillFromFork(ctx context.Context, fork *chain.Header, open map[string]int) error {

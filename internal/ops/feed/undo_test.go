@@ -9,11 +9,12 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
-// unwound is a chain at its first block, which has left a branch. Each of those blocks wrote one key.
+// unwound is a chain at its first block, which has left a branch and lost its history. Each of those blocks made one short key, and filled the rest.
 type unwound struct {
 	Chain
-	blocks []*chain.Header
-	kept   []uint64
+	blocks    []*chain.Header
+	diffReads int
+	kept      []uint64
 }
 
 func newUnwound(depth uint64) *unwound {
@@ -38,7 +39,20 @@ func (c *unwound) Header(at stages.Selector) (*chain.Header, error) {
 func (c *unwound) Parent(h *chain.Header) (*chain.Header, error) { return c.blocks[h.Height-1], nil }
 
 func (c *unwound) Diff(h *chain.Header) (*chain.Diff, error) {
-	return chain.NewDiff([]chain.Write{{Key: []byte{byte(h.Height)}, Value: []byte{1}}}), nil
+	c.diffReads++
+	writes := []chain.Write{{Key: []byte{0, byte(h.Height)}, Value: []byte{1}}}
+	for i := range byte(15) {
+		writes = append(writes, chain.Write{Key: []byte{1, i}, Value: make([]byte, 64_000)})
+	}
+	return chain.NewDiff(writes), nil
+}
+
+func (*unwound) Overwritten(chain.Ref, [][]byte, int, func(func())) ([][]byte, error) {
+	return nil, stages.ErrPruned
+}
+
+func (*unwound) Values(_ chain.Ref, keys [][]byte, _ func(func())) ([][]byte, error) {
+	return make([][]byte, len(keys)), nil
 }
 
 func (c *unwound) KeepFork(height uint64) { c.kept = append(c.kept, height) }
@@ -54,5 +68,19 @@ func TestEveryUndoKeepsTheForkThatItsSubscriberIsBoundFor(t *testing.T) {
 	}
 	if !slices.Equal(from.kept, []uint64{0, 0, 0}) {
 		t.Errorf("it has kept %v", from.kept)
+	}
+}
+
+func TestANarrowFilterReadsEachDiffAboutTwiceThoughTheHistoryIsLost(t *testing.T) {
+	const depth = 60
+	from := newUnwound(depth)
+	c := Changes{feed: New(from), filter: filter{prefixes: [][]byte{{0}}}, at: from.blocks[depth], final: from.blocks[0].Ref()}
+	for range depth {
+		if event, err := c.Next(t.Context()); err != nil || len(event.Changes) != 1 || event.Changes[0].Value != nil {
+			t.Fatalf("it got %+v, %v", event, err)
+		}
+	}
+	if from.diffReads > 2*depth {
+		t.Errorf("%d undos took %d reads of a diff", depth, from.diffReads)
 	}
 }
