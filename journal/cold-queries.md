@@ -8,7 +8,7 @@ A query kept its worker while it waited for the disk, behind a block's reads. Th
 
 ## Lending the worker
 
-A read first asks the page cache without waiting (`RWF_NOWAIT`). Only on a miss does the task lend its worker, and up to twelve for each worker may do so.
+A read first asks the page cache without waiting (`RWF_NOWAIT`). Only on a miss does the task lend its worker, and up to twelve for each worker may do so. Since the runs below, only [two may on average](bugs/B3603-cold-queries-took-the-disk-from-blocks.md).
 
 | Option | |
 |---|---|

@@ -754,6 +754,11 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3523](B3523-new-keys-halt-forgotten.md) | A halt under a new finality key was forgotten when the blocks were lost | fixed |
 | [B3524](B3524-saved-heights-fell-after-a-record.md) | The saved heights fell for an instant after a rules record | fixed |
 | [B3560](B3560-useless-parts-put-off-the-salvage.md) | Useless parts kept a damaged node from its salvage, and from the tip | fixed |
+| [B3600](B3600-a-rules-record-forgot-the-forks.md) | A rules record made a node forget what its subscribers had yet to undo | fixed |
+| [B3601](B3601-undos-that-did-not-keep-their-fork.md) | A subscriber could lose its fork while it was reading undos | fixed |
+| [B3602](B3602-a-follower-gave-up-on-a-balancer.md) | A follower gave up on a balancer after a few unlucky picks | fixed |
+| [B3603](B3603-cold-queries-took-the-disk-from-blocks.md) | One address's cold queries took the disk from blocks and from other callers | fixed |
+| [B3604](B3604-narrow-undos-became-quadratic-after-a-repair.md) | After a repair of the state, a narrow filter's undos read the whole branch each | fixed |
 | [B3620](B3620-skip-on-the-peers-word.md) | A node skipped after 10 s, and left roots unchecked, if all its peers claimed to have pruned its next block | fixed |
 | [B3621](B3621-archive-from-a-slow-state-file.md) | An archive that loaded its state file from a URL or a pipe could begin at the tip, and lack the blocks before it | fixed |
 | [B3622](B3622-skip-for-a-slower-state.md) | A node gave up a large backlog that was coming fast, for a state that hardly came at all | fixed |

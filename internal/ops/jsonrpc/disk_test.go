@@ -45,8 +45,48 @@ func TestQueriesThatWaitForTheDiskLeaveTheirWorkerToOthersUpToALimit(t *testing.
 			t.Errorf("%d reads are under way", reading.Load())
 		}
 		all.Wait()
-		if s.scheduler.running != 0 || s.scheduler.lent != 0 {
-			t.Errorf("%d are left running, and %d on the disk", s.scheduler.running, s.scheduler.lent)
+		if s.scheduler.running != 0 || s.scheduler.loans.open != 0 {
+			t.Errorf("%d are left running, and %d on the disk", s.scheduler.running, s.scheduler.loans.open)
+		}
+	})
+}
+
+// The disk serves one read a millisecond, in order. So a block's reads wait behind all that callers have queued.
+func TestAFloodOfColdQueriesKeepsTheDisksQueueShortAndLeavesRoomForABurstAfterIt(t *testing.T) {
+	testmark.OnFakeClock(t, func(t *testing.T) {
+		s, disk := &Server{scheduler: newScheduler(1)}, make(chan struct{}, 1)
+		var reading atomic.Int32
+		flood := func(lasting time.Duration) (meanQueue float64) {
+			var all sync.WaitGroup
+			defer all.Wait()
+			end := time.Now().Add(lasting)
+			for range 3 * lentPerWorker {
+				all.Go(func() {
+					for time.Now().Before(end) {
+						onWorker(s, func(ctx context.Context, _ *task) {
+							OnDisk(ctx)(func() {
+								reading.Add(1)
+								disk <- struct{}{}
+								time.Sleep(time.Millisecond)
+								<-disk
+								reading.Add(-1)
+							})
+						})
+					}
+				})
+			}
+			for ; time.Now().Before(end); time.Sleep(time.Millisecond) {
+				synctest.Wait()
+				meanQueue += float64(reading.Load()) / float64(lasting.Milliseconds())
+			}
+			return meanQueue
+		}
+		if queue := flood(5 * time.Second); queue > 4 {
+			t.Errorf("a flood has kept %.1f reads at the disk", queue)
+		}
+		time.Sleep(200 * time.Millisecond)
+		if queue := flood(time.Millisecond); queue <= lentPerWorker {
+			t.Errorf("a burst has had only %.1f reads at the disk", queue)
 		}
 	})
 }

@@ -37,9 +37,12 @@ const (
 	// heavyWhileYielding is how much costly work may still be done for callers while the
 	// node applies a block. A few honest callers never use it up, and so never wait.
 	heavyWhileYielding = 10 * time.Millisecond
-	// lentPerWorker reads may wait for the disk, each with a thread and a bucket. With seven
-	// workers that is 20,000 queries a second of which half wait for 8 ms.
+	// lentPerWorker reads may wait for the disk, each with a thread and a bucket, for about lentBurst. With seven
+	// workers that is 20,000 queries a second of which half wait for 8 ms, as behind the reads of a block.
 	lentPerWorker = 12
+	lentBurst     = 10 * time.Millisecond
+	// steadyLentPerWorker may wait on average. More would only take the disk from blocks, and lengthen its queue for all.
+	steadyLentPerWorker = 2
 	// lightTurn is about what an ordinary query takes.
 	lightTurn = 50 * time.Microsecond
 	// lightReadBytes holds an ordinary query, and keeps a light turn short even if all

@@ -24,7 +24,7 @@ type scheduler struct {
 	running              int
 	runningHeavy         int
 	runningNotifications int
-	lent                 int // by tasks that wait for the disk, and do not count as running
+	loans                loans
 	// While the node is yielding, heavy work has used heavyUsed of heavyWhileYielding.
 	yielding  bool
 	heavyUsed time.Duration
@@ -242,18 +242,14 @@ func (s *scheduler) release(leaf *account, held time.Duration) {
 	s.dispatch()
 }
 
-// lend lets another have a task's worker, unless too many wait for the disk. Heavy work has a quarter of those places.
+// lend lets another have a task's worker, unless too many wait for the disk.
 func (s *scheduler) lend(leaf *account) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	class, most := leaf.class(), lentPerWorker
-	if s.isHeavy(class) {
-		most /= 4
-	}
-	if s.lent/most >= s.workers {
+	class := leaf.class()
+	if !s.loans.grant(s.workers, s.isHeavy(class)) {
 		return false
 	}
-	s.lent++
 	s.count(class, -1)
 	s.dispatch()
 	return true
@@ -264,7 +260,7 @@ func (s *scheduler) takeBack(leaf *account) (free bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	free = s.admits(leaf.class())
-	s.lent--
+	s.loans.end(s.workers)
 	s.count(leaf.class(), 1)
 	return free
 }
