@@ -4,7 +4,7 @@
 #
 #   bench/state.sh build [DIR]    # builds this checkout, and makes the state in DIR unless it is there: 3 minutes
 #   bench/state.sh run [DIR]      # 2 minutes
-#   bench/state.sh tree [DIR]     # the tree of 300 GB with 18,000 unfinal full blocks: 10 minutes, and 90 GB of disk
+#   bench/state.sh tree [DIR]     # the tree of 300 GB with 18,000 unfinal full blocks: over 10 minutes, and 90 GB of disk
 #
 # DIR is /var/tmp/tessel-state unless given. Several checkouts can share it.
 set -euo pipefail

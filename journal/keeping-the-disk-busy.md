@@ -14,10 +14,23 @@ The disk needs about 40 for a block's 3,700 reads. A node that had been away app
 
 ## Before and after
 
-| A block at the peak, one trial each, in turn | Before | After |
+`bench/state.sh run`, three times each in turn, on another such machine with nothing else on it. Before is `345deb1d`, and after is `0adb5e26`. Both had the same memory. Its disk was not measured, but was the quicker.
+
+| | Before | After |
 |---|---|---|
-| Median; p99, ms | 59; 76 | 49; 59 |
-| The same with two thirds of the memory, so that some pages are stored | 76; 198 | 54; 124 |
+| A block at the peak: median, ms | 51 to 55 | **39 to 43** |
+| Its p99 | 61 to 69 | **47 to 56** |
+| Its CPU, ms | 95 to 99 | 91 to 103 |
+| MB written | 9.2 | 8.9 |
+| 300 full blocks above finality, writes a second | 63,000 to 72,000 | **82,000 to 88,000** |
+| The next 100 at the peak: MB written; p99, ms | 9.8; 54 to 60 | 9.9 to 10.3; 43 to 53 |
+| 1,000 blocks of 500 writes above finality, writes a second | 48,000 to 53,000 | **76,000 to 87,000** |
+| 500 full final blocks, writes a second | 48,000 to 52,000 | **102,000 to 124,000** |
+| Resident at the peak, MB | 541 to 550 | 549 to 550 |
+
+So **CPU did not fall** on a quiet machine, though it did by a tenth in the trials below. Only a final backlog meets the limit of 100,000 writes a second.
+The rest cost the next 100 blocks about 1.1 MB each, against 8.9, and no time. By then they had won back a little over half of the reserve.
+With two thirds of the memory, so that some pages are stored, a trial's median and p99 fell from 76 and 198 ms to 54 and 124.
 
 ## What each change gained
 
@@ -69,6 +82,7 @@ A rest leaves every page with as many new leaves, where the sweep usually finds 
 - The first rest forgave a block's debt afterwards. A window pays and adds debt in one pass, so windows never rested.
 - The rest moved files about, and a test then swapped two that showed [B3400](bugs/B3400-swapped-with-garbage.md).
 - It also changed a state under a test of wrong roots, and showed that blaming a block read a bucket for each of its 150,000 tiny writes. Neighbours now share one.
+- A step that ended during a speculation was put in that, and lost with it. On one core every step did, and `TestBugSupersededAttemptsDoNotFillTheDisk` filled 950 MB. After one such loss, the head is swept and the speculation given up.
 - Upkeep's pause of 1 ms after a block was also taken inside `Close`, which a test on a fake clock noticed.
 
 ## The budget
