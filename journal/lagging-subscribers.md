@@ -53,6 +53,6 @@ Its runs also had the third change. "Let a core look for input now and then whil
 ## What stands in the way
 
 - An event of a narrow filter costs 20 to 40 µs, most of it in waking its goroutine on a cold cache, in the kernel, and in reading a popular value again for each subscriber. So the time is in proportion to subscribers times blocks.
-- While a thousand subscribers connect to a restarted node, a few queries take about 30 ms in every run. They do so after a restart that missed one block too, so it is not the catching up. Growing the table of descriptors stalls a process for as long, but growing it beforehand did not help (three pairs of runs on two cores).
+- While a thousand subscribers connect to a restarted node, a few queries take about 30 ms in every run. They do so after a restart that missed one block too, so it is not the catching up. Growing the table of descriptors stalls a process for as long, but growing it beforehand did not help (three pairs of runs on two cores). [It does](trial-of-subscribers.md#the-slow-queries-after-a-restart) if the benchmark's is grown too.
 - Slow readers who are spread over many blocks keep up to two workers reading diffs. A diff is checked by one hash, so no part of it can be read alone.
 - Nothing here was run on a state larger than memory. There a wide undo costs a read of the disk for each value that an earlier block wrote and the sweep has not moved.
