@@ -253,8 +253,10 @@ func (t trees) readAhead(n *node, space *arena) trees {
 	}
 	space.reset()
 	wants := []want{{at: start, size: int(end - start)}}
-	if file, err := t.logs[pageLog].find(top.At); err == nil && file.start <= start && t.readAll(pageLog, wants, space) == nil {
-		t.stretch = &wants[0]
+	if file, err := t.logs[pageLog].find(top.At); err == nil && file.start <= start {
+		if t.stretch = &wants[0]; t.readAll(pageLog, wants, space) != nil {
+			t.stretch = new(want) // or each part would meet the bad sector again, and a disk may take seconds over that
+		}
 	}
 	return t
 }

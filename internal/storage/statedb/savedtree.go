@@ -23,7 +23,7 @@ type savedShard struct {
 const (
 	// At most a byte of whole copies is written for so many other bytes of the page log. That can keep the log three trees long.
 	deltasPerCopy = 2
-	// It may be maxLogTrees long, which leaves room to copy each shard when that is cheapest. See journal/joining-at-scale.md.
+	// It may be about maxLogTrees long, which leaves room to copy each shard when that is cheapest. See journal/joining-at-scale.md.
 	maxLogTrees = 5
 	// A copy is worth making if it cuts what opening reads of its shard by this factor.
 	leastCopyGain = 2
@@ -94,9 +94,12 @@ func (d *disk) newTreeSaver(v *version, afresh bool) *treeSaver {
 		// An ancestor's checkpoint need not be the last, and then its files may be gone.
 		base, ok := last.shards[s.at]
 		if ok && !afresh && !s.stored && s.at.Len == d.limits.residentLevels && size < s.memoryBytes && base.floor >= lowest {
+			size = max(size, min(size, 1)*min(deltaWeight, s.memoryBytes/4))
 			base.bytes += size
 			chained, t.bases[s.at] = append(chained, s), base
-			grown += max(size, min(size, 1)*min(deltaWeight, s.memoryBytes/4))
+			grown += size
+		} else if !s.stored { // it lengthens the log that the others hold on to
+			grown += s.memoryBytes
 		}
 	}
 	chained = t.worthCopying(chained, end, v.root.memoryBytes)
