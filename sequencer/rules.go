@@ -20,8 +20,8 @@ const maxNumberStep = 1000
 
 // SubmitRules commits a rules record to the journal, and then publishes it through the node. The signers go by it at once.
 //
-// It refuses a record that lists a key for a later block which the leader lacks, that changes the key of a settled or final
-// block, or that has a finality key which was used before. Without force it also refuses one that voids a confirmed block, and
+// It refuses a record that lists a key for a later block which the leader lacks, that changes the key of a settled or certified
+// block, or that has a finality key which was used before. Without force it also refuses one that may void a confirmed block, and
 // a certificate that the record carries must be for a block of the signer's chain. With force the void blocks
 // are given up as by an Unwind, and a lone signer must then call Lead, or be opened again.
 //
@@ -115,7 +115,7 @@ func (m *member) commitRules(ctx context.Context, r *chain.Record, force, public
 	decisions.Rules = &rules
 	voids, reason := m.checkVoids(status, next, force)
 	if reason == nil && !public && r.ID() != recordOf(status) {
-		reason = m.checkMistakes(ctx, status, &decisions, r, force)
+		reason = m.checkMistakes(ctx, status, &decisions, next, force)
 	}
 	if reason != nil {
 		if r.ID().Beats(rules.Offered) && m.log.CheckFormat(journal.RulesFormat) == nil {
@@ -162,17 +162,18 @@ func (m *member) checkVoids(status api.Status, next *chain.Genesis, force bool) 
 	}
 	from, changes := a.genesis.FirstChange(next)
 	if now.Disowned != nil {
-		if top = now.Disowned.Height - 1; next.VerifyHeader(now.Disowned) != nil && (!changes || from > top) {
-			from, changes, top = top+1, true, top+1
+		top = now.Disowned.Height - 1
+		if void := m.firstVoid(now, next); void != nil && (!changes || from > top) {
+			from, changes, top = void.Height, true, max(void.Height, now.Tip.Height)
 		}
 	}
 	hasIt := !next.Record().ID().Beats(recordOf(status)) // so all that the node has is valid by it
 	bound := a.Settled.Height
-	if !hasIt && !m.reigning() && !m.log.Current() {
+	if !hasIt && m.inDoubt() {
 		top = max(top, status.Head.Height)
 	}
 	if !hasIt {
-		bound = max(bound, status.Finalized.Height)
+		bound = max(bound, m.knownFinal(status, next))
 	}
 	switch voids = changes && from <= top; {
 	case voids && from <= bound:
@@ -188,9 +189,48 @@ func (m *member) checkVoids(status api.Status, next *chain.Genesis, force bool) 
 	return voids, m.cfg.checkKeysFrom(next, max(top, m.cfg.Genesis.Block0.Height)+1)
 }
 
+// firstVoid is the lowest of the blocks that this member disowns which the next genesis disowns too, or nil. The others may have confirmed them all.
+func (m *member) firstVoid(now journal.State, next *chain.Genesis) (void *chain.Header) {
+	if next.VerifyHeader(now.Disowned) != nil {
+		return now.Disowned
+	}
+	for h := now.Tip; h != nil && h.Height > now.Disowned.Height; h = m.journal.Recall(h.ParentRef()) {
+		if next.VerifyHeader(h) != nil {
+			void = h
+		}
+	}
+	return void
+}
+
+// inDoubt reports whether the network may have confirmed blocks that neither the journal nor the node has.
+func (m *member) inDoubt() bool { return !m.reigning() && !m.log.Current() }
+
+// knownFinal is the greatest height at which the node's chain is final, or some member's node has finality for a block of the signer's.
+// A certificate that is not applied yet counts only if the next genesis keeps its key.
+func (m *member) knownFinal(status api.Status, next *chain.Genesis) uint64 {
+	height := status.Finalized.Height
+	others, _ := m.log.Others()
+	if bytes.Equal(next.CurrentFinalityKey(), m.next.genesis.CurrentFinalityKey()) {
+		others = append(others, journal.Standing{Finalized: status.Certified})
+	}
+	for _, s := range others {
+		if m.journal.Header(s.Finalized) != nil {
+			height = max(height, s.Finalized.Height)
+		}
+	}
+	return height
+}
+
 // checkMistakes refuses what no node can see to be wrong, and what a node would refuse without force. It settles the block of a new certificate.
-func (m *member) checkMistakes(ctx context.Context, status api.Status, d *journal.Decisions, r *chain.Record, force bool) error {
-	current, certified := m.next.genesis, r.FinalityCertificate()
+func (m *member) checkMistakes(ctx context.Context, status api.Status, d *journal.Decisions, next *chain.Genesis, force bool) error {
+	current, r := m.next.genesis, next.Record()
+	certified := r.FinalityCertificate()
+	switch from, changes := current.FirstChange(next); {
+	case changes && !force && m.inDoubt():
+		return errors.New("the signers do not know yet how far the chain has come; submit it again once they build")
+	case changes && certified != nil && from <= certified.Block.Height:
+		return fmt.Errorf("it changes the key of block %d, and its own certificate makes block %s final", from, certified.Block)
+	}
 	rekeys := !bytes.Equal(r.FinalityKey, current.CurrentFinalityKey())
 	if certified != nil && (rekeys || certified.Block.Height > highestFinal(status).Height) {
 		err := errNotBuilding

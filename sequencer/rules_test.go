@@ -47,6 +47,13 @@ func recordFor(number, height uint64, key ed25519.PrivateKey, edits ...func(*cha
 	return refchain.SignRecord(r, 1)
 }
 
+// finalityKey gives a record that key, and its certificate for a block.
+func finalityKey(key ed25519.PrivateKey, block chain.Ref) func(*chain.Record) {
+	return func(r *chain.Record) {
+		r.FinalityKey, r.Certificate = refchain.Public(key), chain.SignCertificate(r.Network(), block, key).Encode()
+	}
+}
+
 // ruledNode checks signatures by its rules record, and takes so long to put one in force.
 type ruledNode struct {
 	*treeNode
@@ -321,11 +328,6 @@ func TestMistakesThatNoNodeCanSeeAreRefused(t *testing.T) {
 	withRules(t, func(g *fakeGroup, m *fakeMember) {
 		block, tip := m.seal(2), m.seal(2)
 		finalAt := func(height uint64) func(*chain.Record) { return func(r *chain.Record) { r.FinalHeight = height } }
-		finalityKey := func(key ed25519.PrivateKey, block chain.Ref) func(*chain.Record) {
-			return func(r *chain.Record) {
-				r.FinalityKey, r.Certificate = refchain.Public(key), chain.SignCertificate(r.Network(), block, key).Encode()
-			}
-		}
 		g.check(m.Settle(g.Context(), block.Ref()))
 		g.wantRefusal(m, nil, true, "missing")
 		g.wantRefusal(m, ruledGenesis().NextRecord(), true, "needs 2")
@@ -515,4 +517,94 @@ func TestAmidRandomFaultsAndTightRotationsNoConfirmedBlockIsVoided(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestAForcedRecordVoidsNoBlockThatItsOwnCertificateMakesFinal(t *testing.T) {
+	withRules(t, func(g *fakeGroup, m *fakeMember) {
+		fork, tip := m.seal(2), m.seal(2)
+		g.wantRefusal(m, recordFor(1, 3, nextKey, finalityKey(nextFinalityKey, tip.Ref())), true, "its own certificate")
+		g.check(m.SubmitRules(g.Context(), recordFor(2, 3, nextKey, finalityKey(nextFinalityKey, fork.Ref())), true))
+		if next := m.seal(1); next.ParentRef() != fork.Ref() {
+			g.Error("it has built on block", next.ParentRef())
+		}
+	})
+}
+
+// unappliedCertificate is a node that has a certificate for a block which it has yet to finalize.
+type unappliedCertificate struct {
+	*ruledNode
+	block chain.Ref
+}
+
+func (n unappliedCertificate) Status(ctx context.Context) (api.Status, error) {
+	status, err := n.ruledNode.Status(ctx)
+	status.Certified = n.block
+	return status, err
+}
+
+func TestAForcedRecordVoidsNoBlockThatIsCertifiedOrFinalAtAnotherMembersNode(t *testing.T) {
+	for _, atStandby := range []bool{false, true} {
+		withRules(t, func(g *fakeGroup, m *fakeMember) {
+			final, other := m.seal(3), last(g.members)
+			if g.wantNodesAt(m.seal(1)); atStandby {
+				other.node.set(func() { other.node.final = final.Ref() })
+				other.leads()
+			} else {
+				m.cfg.Node = unappliedCertificate{m.ruled(), final.Ref()}
+				m.reopen()
+			}
+			m.leads()
+			g.wantError(m.SubmitRules(g.Context(), recordFor(1, 3, nextKey), true), "is settled or final")
+		})
+	}
+}
+
+func TestARestoredGroupTakesNoRotationUntilItKnowsHowFarTheChainHasCome(t *testing.T) {
+	withRules(t, func(g *fakeGroup, m *fakeMember) {
+		fork := m.seal(2)
+		if g.wantNodesAt(fork); m.cfg.Group == nil { // which takes no command until it knows
+			return
+		}
+		lost := g.lostBranch(fork, fork)
+		for _, m := range g.members {
+			m.node.settling.Store(true)
+		}
+		g.restart()
+		for _, m := range g.members {
+			if g.elect(m); m.leads() {
+				g.Fatal("it leads, though no node hears its peers")
+			}
+		}
+		g.wantRefusal(m, recordFor(1, 3, nextKey), false, "how far")
+		for _, m := range g.members {
+			m.node.settling.Store(false)
+			m.hear(lost)
+		}
+		g.wantToCarryOn(lost, nil)
+	})
+}
+
+func TestALeaderWhoseFileLacksARotationTakesNoLateRecord(t *testing.T) {
+	withRules(t, func(g *fakeGroup, m *fakeMember) {
+		old, file := last(g.members), ruledGenesis()
+		if old == m {
+			return
+		}
+		file.Sequencers = rotatedAt(3).Sequencers
+		for _, m := range g.members {
+			m.ruled().genesis.Store(file)
+			m.restartUnder(file)
+		}
+		for g.elect(m); !m.leads(); g.elect(m) {
+		}
+		m.seal(6)
+		old.restartUnder(ruledGenesis())
+		g.elect(old)
+		old.leads()
+		g.elect(old)
+		late := recordFor(1, 0, nil, func(r *chain.Record) {
+			r.Sequencers = append(slices.Clone(file.Sequencers), chain.Sequencer{FromHeight: 5, PublicKey: refchain.Public(network.SequencerKey)})
+		})
+		g.wantRefusal(old, late, false, "changes the key of block 5")
+	})
 }

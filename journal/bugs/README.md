@@ -767,5 +767,10 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3680](B3680-busy-shard-lengthens-the-page-log.md) | Busy keys in one shard made the page log longer than its bound | fixed |
 | [B3681](B3681-small-deltas-pile-up.md) | On a quiet chain small deltas piled up, and opening read each | fixed |
 | [B3682](B3682-bad-sector-read-at-every-level.md) | A long read of pages that met a bad sector was tried again at every level | fixed |
+| [B3720](B3720-record-voids-its-own-certificate.md) | A forced record could void the block that its own certificate made final | fixed |
+| [B3721](B3721-record-voids-a-certified-block.md) | A forced record could void a final block, if the leader's node was behind | fixed |
+| [B3722](B3722-late-record-voids-confirmed-blocks.md) | A late record could void confirmed blocks without force | fixed |
+| [B3723](B3723-choice-of-leader-is-lost.md) | An operator's choice of a leader was lost with the member that had handed over | fixed |
+| [B3724](B3724-lead-goes-to-unfit-near-members.md) | The lead went too often to a member that only seemed to be the best | fixed |
 
 <!-- end of generated text -->

@@ -75,14 +75,21 @@ class Judge:
         overruled = (self.blocks.get(e["hash"]) for e in self.of["overrule"] if e["t"] < t)
         return next((b.parent for b in overruled if b and FORBIDDEN in b.pairs and FORBIDDEN not in b.parent.pairs and model.descends(tip, b)), tip)
 
+    def without_void(self, tip: Block, t: float, kind: str = "voiding") -> Block:
+        """A tip, or the parent of its first block that a forced rules record voids, if that was submitted ("voiding") or committed ("voided") by then."""
+        for first in (self.blocks[e["hash"]] for e in self.of[kind] if e["t"] < t):
+            tip = first.parent if model.descends(tip, first) else tip
+        return tip
+
     def succession(self):
-        """Each block follows the last, but for an Unwind that may have committed between them, an overruled invalid block, or finality. So none is lost, and none has a rival."""
+        """Each block follows the last, but for an Unwind that may have committed between them, an overruled invalid block, a forced record, or finality. So none is lost, and none has a rival."""
         for last, b in zip(self.order, self.order[1:]):
             tips = [last]
             for e in self.of["unwind"]:
                 if last.begun < e["t"] < b.begun and (outcome := self.outcomes.get(e["id"])) != "rejected" and e["to"] in self.blocks:
                     tips = tips * (outcome != "confirmed") + [self.blocks[e["to"]]]
             tips = [self.without_invalid(tip, b.begun) for tip in tips]
+            tips = [self.without_void(tip, b.begun, kind) for tip in tips for kind in ("voiding", "voided")]
             final = self.final_at(b.begun)
             forced = b.parent not in tips and model.descends(b.parent, final) and not all(model.descends(tip, final) for tip in tips)
             self.rule("P90 no lost block and no rival", b.parent in tips or forced, b, "by", b.who, "follows", b.parent, "and not", tips)
@@ -98,7 +105,7 @@ class Judge:
         tips = set()
         for b in self.order[1:]:
             if b.challenged:
-                heavier = [t for t in tips if self.without_invalid(t, b.begun).weight >= b.weight and model.descends(t, self.final_at(b.released))]
+                heavier = [t for t in tips if self.without_void(self.without_invalid(t, b.begun), b.begun).weight >= b.weight and model.descends(t, self.final_at(b.released))]
                 self.rule("P88 a challenge is only in a block that beats all released ones", not heavier, b, heavier)
             tips = tips - {b.parent} | {b}
 
@@ -135,7 +142,7 @@ class Judge:
             b = self.blocks.get(e["hash"])
             if self.rule("P90 a node answers with a released block's state", b and b.released < e["t"] and e["values"] == [b.pairs.get(k) for k in KEYS], e):
                 last, latest[e["who"]] = latest.get(e["who"], b), b
-                self.rule("P88 a node's answers never go back", not last.beats(b) or not model.compatible(last, self.final_at(e["t"])), last, e)
+                self.rule("P88 a node's answers never go back", not self.without_void(last, e["t"]).beats(b) or not model.compatible(last, self.final_at(e["t"])), last, e)
 
 
 def doctored(events, judge):
@@ -158,6 +165,8 @@ def doctored(events, judge):
         ("no rival", child(tip.parent)),
         ("no rival", unwind + child(tip)),
         ("no rival", [{"e": "overrule", "t": end, "hash": hexed(tip.hash)}] + child(tip.parent)),
+        ("no rival", [{"e": "voiding", "t": end, "hash": hexed(tip.hash)}] + child(tip.parent.parent)),
+        ("no rival", [{"e": kind, "t": end, "hash": hexed(tip.hash)} for kind in ("voiding", "voided")] + child(tip)),
         ("a watcher signs for", [{"e": "settled", "t": end - 0.5, "hash": hexed(tip.hash)}] + unwind + child(tip.parent)),
         ("a challenge", unwind + child(tip.parent, b"\1")),
         ("without a majority", child(tip) + [{"e": "minority", "t": end + 3, "since": end, "members": ["m0"]}]),

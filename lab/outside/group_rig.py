@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from group_judge import KEYS, header_of
 from record import Record
-from rig import GONE, SUBMIT_PORT, Node, Refused, background, built, counts, hexed, nft, options, say, shell, unhex, violation
+from rig import GONE, SUBMIT_PORT, Net, Node, Refused, background, built, counts, hexed, nft, options, say, shell, unhex, violation
 from model import CHAIN_ID, Block
 
 GROUP_PORT, PARTS, PEM = 7350, ("group", "state", "engine", "node"), serialization.Encoding.PEM
@@ -36,6 +36,22 @@ def move_chain(net, height):
     return {"height": height, "hash": status["head"]["hash"], "pairs": pairs}
 
 
+def new_key(net: Net, name: str) -> str:
+    """Makes a key file, and returns its public key."""
+    os.makedirs(os.path.dirname(path := f"{net.dir}/{name}"), exist_ok=True)
+    return re.findall("0x[0-9a-f]{64}", subprocess.check_output([net.program, "keygen", path], text=True))[0]
+
+
+def add_rules_key(net: Net) -> None:
+    """Restarts a new network's only node with a rules key in its genesis file, as docs/keys.md says."""
+    net.source.stop(signal.SIGTERM)
+    with open(net.genesis) as f:
+        genesis = json.load(f)
+    with open(net.genesis, "w") as f:
+        json.dump(genesis | {"rules": {"keys": [new_key(net, "rules.key")], "threshold": 1}}, f)
+    net.source.start()
+
+
 def write_key(path, seed):
     with open(os.open(path, os.O_CREAT | os.O_WRONLY, 0o600), "wb") as f:
         f.write(Ed25519PrivateKey.from_private_bytes(seed).private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()))
@@ -49,7 +65,7 @@ class Machine:
         self.dir, self.address = f"{net.dir}/{self.name}", f"{self.ip}:{GROUP_PORT}"
         self.disk, self.node = net.disk(self.dir), Node(net, f"n{i}", history="all" if i % 3 == 2 else 16, snapshot=net.source.flags.get("snapshot"))
         self.node.dir, self.key = self.dir + "/node", key_of.key if key_of else self.dir + ".key"
-        self.id = key_of.id if key_of else re.search("0x[0-9a-f]{64}", subprocess.check_output([net.program, "keygen", self.key], text=True))[0]
+        self.id = key_of.id if key_of else new_key(net, self.name + ".key")
         self.entry, self.clock, self.program = f"{self.id}@{self.address}", {}, None
         self.spare_ips = (f"127.{200 + i}.0.{n}" for n in itertools.cycle(range(2, 250)))
         group.machines.append(self)
@@ -75,7 +91,7 @@ class Machine:
             self.node.start()
         if not self.up():
             settings = {"Name": self.name, "Genesis": g.net.genesis, "SigningKey": g.signing_key, "MemberKey": self.key, "Dir": self.dir, "Node": f"http://{self.node.ip}:{SUBMIT_PORT}",
-                        "Members": [m.entry for m in members or g.members], "Stream": g.args.stream, "IntervalMs": g.args.interval_ms, "Bytes": g.args.block_bytes}
+                        "Keys": g.net.dir + "/keys", "Members": [m.entry for m in members or g.members], "Stream": g.args.stream, "IntervalMs": g.args.interval_ms, "Bytes": g.args.block_bytes}
             with open(self.dir + ".log", "a") as log:
                 self.process = subprocess.Popen(["env", *(f"{k}={v}" for k, v in self.clock.items()), self.program or g.program, json.dumps(settings)],
                                                 stdin=subprocess.PIPE, stdout=g.record.fd, stderr=log, bufsize=0)
@@ -143,6 +159,7 @@ class Group:
         self.confirmed = []  # when each block was begun, by whom, its height and its hash
         self.reached = {}  # when the block that each engine or node is at was begun
         self.unwinds = []  # the outcome of each
+        self.records = ["none"]  # the file of each rules record that was signed
         self.signing_key, self.finality_key = write_key(net.dir + "/signing.key", b"\1" * 32), write_key(net.dir + "/finality.key", b"\2" * 32)
         self.members = [Machine(self) for _ in range(args.signers)]
         nft("table ip cuts { chain arriving { type filter hook input priority 0; }; }")
@@ -232,6 +249,20 @@ class Group:
         if said == "certified\n":
             self.final = max(self.final, block["height"])
         return signed, said.split(":")[0].strip()
+
+    def sign_record(self, height: int) -> None:
+        """Gives the signers a new key, and signs the next rules record, in which that signs from a height."""
+        key, path = new_key(self.net, f"keys/{len(self.records)}.key"), f"{self.net.dir}/rules{len(self.records)}.json"
+        with open(path, "w") as f:
+            subprocess.run([self.net.program, "rules", "new", "--genesis", self.net.genesis, "--after", self.records[-1], "--number", str(len(self.records)),
+                            "--sequencer", f"{height}:{key}"], stdout=f, check=True)
+        subprocess.run([self.net.program, "rules", "sign", path, "--key", self.net.dir + "/rules.key"], capture_output=True, check=True)
+        self.records.append(path)
+
+    def submit_record(self, at: Machine, *flags: str) -> subprocess.CompletedProcess[str]:
+        done = subprocess.run([self.net.program, "rules", "submit", self.records[-1], "--dir", at.dir + "/group", *flags], capture_output=True, text=True)
+        say("  rules submit at", at, ":", (done.stdout + done.stderr).strip()[:300])
+        return done
 
     def live_head(self, m):
         return self.until("a live node with an unfinal block", lambda: (s := m.node.status()) and s["state"] == "live" and s["head"]["height"] > self.final and s["head"])

@@ -56,6 +56,7 @@ type request struct {
 	Decree    decree            `json:",omitzero"`
 	End       journal.Position  `json:",omitzero"`
 	Block     chain.Ref         `json:",omitzero"`
+	Chosen    choice            `json:",omitzero"` // by an operator, of the member that is called
 	Format    int               `json:",omitzero"` // the caller's, which the member takes first
 }
 
@@ -154,6 +155,9 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 	}
 	if r.From != nil {
 		g.fitness.learnKeys(*r.From, r.Keys)
+	}
+	if r.Chosen != (choice{}) {
+		g.nearest.choose(r.Chosen)
 	}
 	switch r.Op {
 	case opConfirm:

@@ -194,7 +194,7 @@ func (f *fitness) fitFirst(heirs roster) roster {
 		slices.SortStableFunc(first, func(a, b seat) int {
 			ours, _ := f.of(a.Member)
 			theirs, _ := f.of(b.Member)
-			return cmp.Compare(ours.reach/leastGain, theirs.reach/leastGain)
+			return cmp.Compare(cmp.Or(ours.reach, unknownReach)/leastGain, cmp.Or(theirs.reach, unknownReach)/leastGain)
 		})
 	}
 	return append(first, rest...)

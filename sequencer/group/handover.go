@@ -28,6 +28,8 @@ const (
 	heirPatience = 5 * time.Second
 )
 
+var errNoHeir = errors.New("no member has taken the lead")
+
 // wordOf is where a message has room for one.
 func wordOf(m *raft.AppendEntriesRequest) *[]byte {
 	//lint:ignore SA1019 Raft still carries the field, and no longer reads it.
@@ -58,12 +60,15 @@ func (g *Group) passLead(ctx context.Context, name string, building bool) error 
 			g.nearest.choose(choice{g.self.ID(), term})
 			return nil
 		}
-		g.nearest.choose(choice{voters[i].Member.ID(), term + 1})
+		// The heir keeps the choice, since this member may be stopped as soon as it has handed over.
+		if _, err := g.call(ctx, voters[i].Member, request{Op: opReport, Chosen: choice{voters[i].Member.ID(), term + 1}}); err != nil {
+			return fmt.Errorf("%w; %s: %w", errNoHeir, voters[i].Member.Address, err)
+		}
 		heirs = voters[i : i+1]
 	} else {
 		heirs = g.fitness.fitFirst(heirs)
 	}
-	failures := errors.New("no member has taken the lead")
+	failures := errNoHeir
 	for _, heir := range heirs {
 		err := g.passLeadTo(ctx, heir.Member, building)
 		if err == nil || g.raft.State() != raft.Leader {

@@ -12,6 +12,8 @@ const (
 	// A member is nearer if it saves both leastGain and a quarter of a commit's round trip, in steadySurveys running.
 	leastGain     = 15 * time.Millisecond
 	steadySurveys = 5
+	// unknownReach stands for that of a member which hears no majority, or is of an older release.
+	unknownReach = time.Hour
 	// A member that has passed the lead on does not want it back for restTime, in which it may be stopped.
 	restTime = time.Minute
 	// If the lead does not stay with a nearer member, it is next offered after firstRetry, and then after twice as long each time.
@@ -21,9 +23,11 @@ const (
 // nearest returns the lead to the member that commits soonest, which is the one whose majority is the nearest. Nothing here decides safety.
 // See journal/nearest-leader.md.
 type nearest struct {
-	mu     sync.Mutex
-	trips  map[string][]time.Duration // by key and address, the latest last
-	chosen choice                     // the last by a command that this member has carried out
+	mu        sync.Mutex
+	trips     map[string][]time.Duration // by key and address, the latest last
+	chosen    choice                     // the last by a command that has named this member
+	offeredTo string                     // by this member, last
+	made      offer
 
 	// These belong to Group.watch.
 	term, keptTerm uint64           // that this member leads, and that it leads by the operator's choice
@@ -41,6 +45,21 @@ type choice struct {
 type offer struct {
 	at    time.Time
 	pause time.Duration // until the next
+}
+
+// offered is a member's last offer as it tells the others, since any of them may lead next.
+type offered struct {
+	ID         string
+	Ago, Pause time.Duration
+}
+
+func (n *nearest) lastOffer() offered {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.offeredTo == "" {
+		return offered{}
+	}
+	return offered{n.offeredTo, time.Since(n.made.at), n.made.pause}
 }
 
 // note takes the time that a member has needed to answer, which is zero if it has not.
@@ -91,6 +110,11 @@ func (g *Group) returnLead(heard answers) {
 
 // consider names the member to pass the lead to now, if any.
 func (n *nearest) consider(leads bool, term uint64, self Member, members roster, heard answers) (heir Member, due bool) {
+	for _, theirs := range heard {
+		if o := theirs.Offered; o.ID != "" && o.Ago < time.Since(n.offers[o.ID].at) {
+			n.offers[o.ID] = offer{time.Now().Add(-o.Ago), o.Pause}
+		}
+	}
 	own, _ := heard.from(self)
 	best := own.Reach - max(leastGain, own.Reach/4)
 	for _, s := range members.voters() {
@@ -114,5 +138,8 @@ func (n *nearest) consider(leads bool, term uint64, self Member, members roster,
 		last.pause = 0
 	}
 	n.surveys, n.offers[heir.ID()] = 0, offer{time.Now(), min(max(2*last.pause, firstRetry), lastRetry)}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.offeredTo, n.made = heir.ID(), n.offers[heir.ID()]
 	return heir, true
 }

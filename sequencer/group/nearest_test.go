@@ -2,6 +2,7 @@ package group
 
 import (
 	"crypto/ed25519"
+	"math/rand/v2"
 	"net"
 	"testing"
 	"time"
@@ -83,4 +84,68 @@ func TestTheLeadLeavesAFarMemberThatHasInheritedIt(t *testing.T) {
 		return !far.leads()
 	})
 	c.settle()
+}
+
+func TestAnHeirThatHearsNoMajorityIsNotTakenForTheNearest(t *testing.T) {
+	f, reaches := &fitness{others: map[string]heardStanding{}}, []time.Duration{0, 90 * time.Millisecond, 20 * time.Millisecond}
+	var heirs roster
+	for i, reach := range reaches {
+		heirs = append(heirs, seat{Member: Member{append(make(ed25519.PublicKey, 31), byte(i)), "a:1"}})
+		f.learn(heirs[i].Member, answer{report: report{Reach: reach}}, time.Now())
+	}
+	for i, heir := range f.fitFirst(heirs) {
+		if theirs, _ := f.of(heir.Member); theirs.reach != reaches[len(reaches)-1-i] {
+			t.Errorf("heir %d has a reach of %s", i, theirs.reach)
+		}
+	}
+}
+
+func TestANamedHeirKnowsOfTheChoiceThoughItsPredecessorStopsAtOnce(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	var heir *machine
+	var term uint64
+	c.eventually("a handover takes one election", func() bool {
+		leader, others := c.roles()
+		heir, term = others[0], leader.group().raft.CurrentTerm()+1
+		done := leader.group().Handover(t.Context(), heir.Address) == nil && heir.group().raft.CurrentTerm() == term
+		if done {
+			c.kill(leader)
+		}
+		return done
+	})
+	if chosen := heir.group().report().Chosen; chosen != (choice{heir.ID(), term}) {
+		t.Errorf("no running member knows who was chosen for term %d: %v", term, chosen)
+	}
+}
+
+// The near member crashes whenever it is given the lead, and any other then wins the election.
+func TestTheOffersToANearerMemberGrowRareThoughEachIsAnotherLeaders(t *testing.T) {
+	testmark.OnFakeClock(t, func(t *testing.T) {
+		const hours = 6
+		var all []Member
+		var states []*nearest
+		for i := range byte(5) {
+			all, states = append(all, Member{append(make(ed25519.PublicKey, 31), i), "a:1"}), append(states, &nearest{offers: map[string]offer{}})
+		}
+		members, random := rosterOf(configurationOf(all)), rand.New(rand.NewPCG(1, 1))
+		leader, term := 0, uint64(1)
+		for range hours * 3600 {
+			heard := answers{all[4].String(): {report: report{Reach: 20 * time.Millisecond, Standing: journal.Standing{Open: true, Current: true}}}}
+			for i, n := range states[:4] {
+				heard[all[i].String()] = answer{report: report{Reach: 90 * time.Millisecond, Offered: n.lastOffer()}}
+			}
+			offered := false
+			for i, n := range states[:4] {
+				_, due := n.consider(i == leader, term, all[i], members, heard)
+				offered = offered || due
+			}
+			if time.Sleep(surveyPeriod); offered {
+				leader, term = random.IntN(4), term+1
+			}
+		}
+		if offers := term - 1; offers < 2*hours || offers > 6+2*hours {
+			t.Errorf("the chain was stopped %d times in %d hours", offers, hours)
+		}
+	})
 }

@@ -43,6 +43,7 @@ type report struct {
 	Reach   time.Duration `json:",omitzero"`
 	Resting bool          `json:",omitzero"`
 	Chosen  choice        `json:",omitzero"`
+	Offered offered       `json:",omitzero"`
 
 	Format int `json:",omitzero"` // of its log
 	Knows  int `json:",omitzero"` // the latest format that its program reads
@@ -115,7 +116,7 @@ func (g *Group) report() report {
 		r.BurstKey = key.secret
 	}
 	r.Reach, r.Chosen = g.nearest.reach(r.Roster)
-	r.Resting = g.fitness.sincePassed() < restTime
+	r.Resting, r.Offered = g.fitness.sincePassed() < restTime, g.nearest.lastOffer()
 	r.Standing, r.Unfit = g.standing()
 	if err := cmp.Or(g.checkDisk(), g.lag.check(r.Entries)); err != nil {
 		r.Unfit = "it cannot build: " + err.Error()

@@ -25,6 +25,7 @@ import (
 // settings are the only argument, in JSON.
 type settings struct {
 	Name, Genesis, SigningKey, MemberKey, Node, Dir string
+	Keys                                            string // a directory
 	Members                                         []group.Member
 	Stream                                          bool
 	IntervalMs, Bytes                               int
@@ -77,7 +78,7 @@ func main() {
 	g := must(group.Open(group.Config{Genesis: genesis, Dir: own.Dir + "/group", Key: must(seal.ReadKey(own.MemberKey)), Members: own.Members}))
 	e := openEngine(own.Dir + "/engine")
 	s := must(sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: must(seal.ReadKey(own.SigningKey)), Node: watchedNode{client.New(own.Node)},
-		Group: g, Engine: e, Log: slog.Default(), Dir: own.Dir + "/state", Stream: own.Stream}))
+		Keys: seal.KeysIn(own.Keys), Group: g, Engine: e, Log: slog.Default(), Dir: own.Dir + "/state", Stream: own.Stream}))
 	orders := make(chan order, 100)
 	go func() {
 		for lines := json.NewDecoder(os.Stdin); ; {
