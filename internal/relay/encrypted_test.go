@@ -150,3 +150,23 @@ func TestAStandbyFinishesASegmentThatWasHalfSentOfABlockThatItHolds(t *testing.T
 		}
 	}
 }
+
+// A standby is handed each block before any chunk, so it asks for none that would show another publisher.
+func TestAFormerLeadersNodeSubscribesAgainThoughItsSignerHandsItEveryBlock(t *testing.T) {
+	w := newWorld(t)
+	n := w.newNode()
+	n.suppliers(8, flight)
+	for _, leads := range []bool{true, false} {
+		for range 3 {
+			b := w.signEncrypted(large)
+			if leads {
+				n.PublishSegment(b.segments[0])
+			}
+			n.publishHeader(b)
+			w.run(2 * time.Second)
+		}
+		if stripes := n.Status().Subscribed; n.Publishing() != leads || (stripes == 0) != leads {
+			t.Errorf("leads: %v; publishing: %v, with %d stripes", leads, n.Publishing(), stripes)
+		}
+	}
+}

@@ -296,6 +296,8 @@ const (
 	announceTime = 2 * time.Millisecond
 	// That is at least headerSuppliers, or down to half as many if they would take over announceShare of it.
 	announceShare = 0.1
+	// A header alone does not make it resign within publisherSilence of a segment, since it may be sending older blocks again.
+	publisherSilence = 500 * time.Millisecond
 	// With fewer than leastChosenRoots outbound peers, inbound ones are roots too.
 	leastChosenRoots = 8
 	// A root is expected to pass a stripe to rootFanOut children, on an uplink that is

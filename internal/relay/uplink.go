@@ -108,7 +108,7 @@ func (u *uplink) publishing() bool { return u.publisher.active }
 
 func (u *uplink) tick() {
 	u.goingQueue = u.mesh.goingQueue()
-	if u.publishing() {
+	if u.publisher.resignIfPassed(); u.publishing() {
 		dealtWholes := u.publisher.wholes
 		if u.publisher.deal(); u.publisher.wholes && !dealtWholes {
 			u.replaceQueuedChunks()
