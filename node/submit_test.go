@@ -88,6 +88,35 @@ func TestHeadersAreTakenAfterTheSegmentsOfEightBlocks(t *testing.T) {
 	}
 }
 
+// A leader hands over a header at its commit, and again in its turn, which may come after later ones.
+func TestAHeaderIsTakenAgainAfterLaterOnes(t *testing.T) {
+	n := run(t, config(vfs.NewMem()))
+	var blocks []*seal.Sealed
+	for tip := n.head(); len(blocks) < 3; tip = blocks[len(blocks)-1].Header {
+		blocks = append(blocks, sealChild(t, tip, 1))
+		if err := n.SubmitSegment(t.Context(), blocks[len(blocks)-1].Segments[0]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, i := range []int{0, 1, 0, 1, 2} {
+		if err := n.SubmitHeader(t.Context(), blocks[i].Header); err != nil {
+			t.Errorf("block %d: %v", i+1, err)
+		}
+	}
+}
+
+// Segments that are submitted twice must not cost the later blocks theirs, or those would be submitted twice too, for ever.
+func TestSubmittingABlockAgainKeepsTheSegmentsThatWereSentAhead(t *testing.T) {
+	n := run(t, config(vfs.NewMem()))
+	first := sealChild(t, n.head(), 1)
+	second := sealChild(t, first.Header, 1)
+	ctx := t.Context()
+	err := errors.Join(n.SubmitSegment(ctx, first.Segments[0]), n.SubmitSegment(ctx, second.Segments[0]), first.SubmitTo(ctx, n), n.SubmitHeader(ctx, second.Header))
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 // countedPropagation counts the blocks and segments that are published.
 type countedPropagation struct {
 	core.Propagation

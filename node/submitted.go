@@ -48,23 +48,22 @@ func (s *submitted) add(next *segment.Segment) {
 	}
 }
 
-// take returns the segments of a run if they are all here. Headers come in order, so it forgets earlier attempts.
-func (s *submitted) take(run segment.Run) []*segment.Segment {
+// whole returns the segments of a run if they are all here. It forgets none, since a header may come again after later ones.
+func (s *submitted) whole(run segment.Run) []*segment.Segment {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	i := s.find(run.Attempt)
 	if i < 0 || len(s.attempts[i].segments) < run.Count {
 		return nil
 	}
-	s.attempts = slices.Delete(s.attempts, 0, i)
-	return s.attempts[0].segments[:run.Count]
+	return s.attempts[i].segments[:run.Count]
 }
 
 // assemble makes a header's block.
 func (s *submitted) assemble(h *chain.Header) (*chain.Block, error) {
-	held := s.take(segment.RunOf(h))
+	held := s.whole(segment.RunOf(h))
 	if len(held) == 0 {
-		held = s.take(segment.EncryptedRun(h))
+		held = s.whole(segment.EncryptedRun(h))
 	}
 	if len(held) == 0 {
 		return nil, api.ErrUnknown.With("the segments of block %s have not all been submitted in order; submit them, or the whole block", h.Ref())
