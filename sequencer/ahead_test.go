@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/sequencer"
 )
@@ -60,6 +61,37 @@ func TestABlockThatNeverCommitsGivesItsNodeNoHeader(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if ahead, blocks := a.node.taken(); !errors.Is(err, sequencer.ErrUndecided) || len(ahead) != 1 || blocks > 0 {
 			g.Errorf("it returned %v, and the node has %d segments and %d blocks", err, len(ahead), blocks)
+		}
+	})
+}
+
+func TestHeldSegmentsLeaveOnlyOnceTheirBlockIsCommittedAndInTheClear(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+		a.cfg.HoldSegments = true
+		a.reopen()
+		block := a.build()
+		p, err := block.Propose(g.Context())
+		g.check(err)
+		if ahead, _ := a.node.taken(); len(ahead) > 0 {
+			g.Errorf("before the commit the node has %d segments", len(ahead))
+		}
+		sealed, err := p.Wait(g.Context())
+		g.check(err)
+		if all, _ := a.node.taken(); len(all) != 1 || sealed.Header.Segments != 1 || all[0].Attempt != sealed.Header.Attempt {
+			g.Errorf("the node has %d segments, and the header counts %d", len(all), sealed.Header.Segments)
+		}
+	})
+}
+
+func TestNoSegmentNamesAnUncodedBlockThatNeverCommits(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
+		a.build().Abandon()
+		a.mute.Store(true)
+		diff := chain.NewDiff(nil)
+		body := chain.NewBody(nil, diff)
+		_, err := a.Extend(g.Context(), seal.Draft{Body: body, Diff: diff, Uncoded: true}, seal.Draft{Body: body, Diff: diff})
+		if ahead, _ := a.node.taken(); !errors.Is(err, sequencer.ErrUndecided) || len(ahead) > 0 {
+			g.Errorf("it returned %v, and the node has %d segments", err, len(ahead))
 		}
 	})
 }

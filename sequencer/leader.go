@@ -190,7 +190,9 @@ func (m *member) extend(ctx context.Context, b batch) (proposals []*Proposal, _ 
 		return nil, err
 	}
 	status.Challenge = m.chooseChallenge(status)
-	b.ahead = b.stream == nil && len(b.drafts) <= submitWindow // of a longer branch, most blocks go whole
+	// An uncoded block has no salt, so its hash in a child's segments would confirm a guess at it.
+	held := m.cfg.HoldSegments || slices.ContainsFunc(b.drafts, func(d seal.Draft) bool { return d.Uncoded })
+	b.ahead = !held && b.stream == nil && len(b.drafts) <= submitWindow // of a longer branch, most blocks go whole
 	sealed, err := m.produce(ctx, status, b)
 	if len(sealed) > 0 {
 		m.lease.noteBlock()
