@@ -72,11 +72,11 @@ func (g *Genesis) Validate() error {
 		return errors.New("maxFinalAge cannot be negative")
 	case g.Block0.Height == 0 && g.Block0.StateRoot != Hash{}:
 		return errors.New("a first block with a state must have a height of 1 or more, since height 0 stands for the empty state")
-	case len(g.Sequencers) == 0 || g.Sequencers[0].FromHeight > g.Block0.Height+1:
-		return fmt.Errorf("sequencers must start with a key for height %d", g.Block0.Height+1)
 	}
 	if err := validateKeys(g.Sequencers, g.FinalHeight, g.FinalityKey); err != nil {
 		return err
+	} else if len(g.Sequencers) == 0 || g.Sequencers[0].FromHeight > g.Block0.Height+1 {
+		return fmt.Errorf("sequencers must start with a key for height %d", g.Block0.Height+1)
 	}
 	return g.validateRules()
 }

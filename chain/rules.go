@@ -115,7 +115,7 @@ func (g *Genesis) checkSignatures(r *Record) error {
 		if g.under(r).VerifyCertificate(c) != nil {
 			return errors.New("its certificate is not one of its finality key, for a block of this network")
 		}
-	} else if !bytes.Equal(r.FinalityKey, g.FinalityKey) || !bytes.Equal(r.FinalityKey, *g.finalityKey()) {
+	} else if !bytes.Equal(r.FinalityKey, g.FinalityKey) { // whatever is in force, or the order of records would split nodes
 		return errors.New("it has a new finality key, and no certificate of that key")
 	}
 	return nil

@@ -46,8 +46,11 @@ func (n *Node) SubmitRules(ctx context.Context, r *chain.Record, force bool) err
 				n.core.TakeRules(next)
 			}
 		}
+		rekeys := !latest.CurrentFinalityKey().Equal(next.CurrentFinalityKey())
 		switch c := r.FinalityCertificate(); {
-		case !force && !latest.CurrentFinalityKey().Equal(next.CurrentFinalityKey()):
+		case !force && rekeys && c == nil:
+			err = api.ErrRejected.With("rules record %d goes back to the founding finality key, and has no certificate of it; attach one, or use force", r.Number)
+		case !force && rekeys:
 			err = n.ifSucceedsHighest(ctx, c.Block, take)
 		case !force && c != nil && !bytes.Equal(r.Certificate, latest.NextRecord().Certificate): // it would be public
 			err = n.ifCertifiable(ctx, c.Block, chain.Ref{}, take)

@@ -401,3 +401,22 @@ func TestASubscriberGetsItsUndosAfterASecondRecordAndFinalityAboveTheFork(t *tes
 		}
 	}
 }
+
+// Only the outnumbered record changes the finality key, and its certificate is wrong.
+func TestANodeTakesABetterRecordThatHasTheFoundingFinalityKey(t *testing.T) {
+	fs := vfs.NewMem()
+	n := run(t, ruledConfig(fs))
+	grow(t, keys.SequencerKey, "true", 3, n)
+	better := n.genesis().NextRecord()
+	better.Number = 2
+	better = refchain.SignRecord(better, 1)
+	must(t, n.SubmitRules(t.Context(), finalityChangeOf(n, chain.Ref{Height: 9, Hash: chain.Hash{1}}), true))
+	if err := n.SubmitRules(t.Context(), better, false); !errors.Is(err, api.ErrRejected) {
+		t.Errorf("without force: %v", err)
+	}
+	must(t, n.SubmitRules(t.Context(), better, true))
+	head := grow(t, keys.SequencerKey, "true", 7, n)
+	must(t, n.ForceCertificate(t.Context(), certificateOf(head)))
+	must(t, n.Close())
+	awaitAnswer(t, run(t, ruledConfig(fs)), "true10")
+}

@@ -180,6 +180,8 @@ func (c *rulesShow) Run(ctx context.Context, from *sources, out io.Writer) error
 		}
 		if r != nil && r.ID() != genesis.Record().ID() {
 			genesis, verdict = genesis.With(r)
+		} else if r != nil && uint64(genesis.Rules.SignedBy(r)) < genesis.Rules.Threshold {
+			genesis, verdict = nil, errors.New("the genesis file has this record, but too few of its rules keys have signed this copy")
 		}
 	}
 	switch {

@@ -32,6 +32,8 @@ func TestARecordIsMadeAndSignedWithNoNode(t *testing.T) {
 	s.expect("rules show 1.json --genesis other.json", "for another network")
 
 	s.write("published.json", s.run("rules show 1.json --genesis g.json --as-genesis"))
+	s.write("unsigned.json", s.run("rules new --genesis g.json --after none --sequencer 90:s2 --finality f2"))
+	s.expect("rules show unsigned.json --genesis published.json", "too few of its rules keys")
 	s.expect("rules new --genesis published.json --after none --number 1", "must be above 1")
 	s.write("2.json", s.run("rules new --genesis g.json --after 1.json --sequencer 80:s2"))
 	if shown := s.run("rules show 2.json"); !strings.Contains(shown, "record 2") || !strings.Contains(shown, "from height 80") || strings.Contains(shown, "from height 90") {

@@ -46,6 +46,7 @@ func (c *Core) TakeRules(next *chain.Genesis) {
 		return
 	}
 	c.takingRules = true
+	former := c.Genesis
 	c.Peers.AnnounceRules(next.Record(), next.KeysHash(), earlierKeys(next), func() {
 		c.Stages.TakeRules(next, func() {
 			c.Genesis = next
@@ -55,7 +56,7 @@ func (c *Core) TakeRules(next *chain.Genesis) {
 		}, func() {
 			c.Peers.RulesTaken(c.Stages.LacksRules())
 			c.rekeyRelay(next)
-			c.Fetcher.Reconsider()
+			c.Fetcher.Reconsider(former)
 			if c.takingRules = false; c.latest != next {
 				c.TakeRules(c.latest)
 			}

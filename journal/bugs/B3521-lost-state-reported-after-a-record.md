@@ -12,4 +12,4 @@ The stages were made again on the open state, which still said that its director
 
 ## Tests
 
-`TestNodesThatAreCatchingUpOutlastManyChangesOfTheFinalityKey` checks that no damage is reported. It meets the case only by chance.
+`TestANewNodeReportsNoLostStateAfterARevocation` fails without the fix.

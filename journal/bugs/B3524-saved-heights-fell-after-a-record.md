@@ -12,4 +12,4 @@ A start answers no call until it has read its saved headers, but a running node 
 
 ## Tests
 
-None is kept. With the same change to the swarm, the heights fell in none of 520 runs, and four seeds that had pulled such chunks no longer do.
+`TestSavedHeightsDoNotFallWhileANodeThatIsBehindTakesARecord` holds the heights, and nothing holds the relay's part. With the same change to the swarm, the heights fell in none of 520 runs, and four seeds that had pulled such chunks no longer do.

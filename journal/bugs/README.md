@@ -764,6 +764,11 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3622](B3622-skip-for-a-slower-state.md) | A node gave up a large backlog that was coming fast, for a state that hardly came at all | fixed |
 | [B3623](B3623-extra-blocks-deleted-in-vain.md) | Thirty seconds without a block deleted all extra blocks, though that made no room for a skip | fixed |
 | [B3624](B3624-missed-blocks-take-the-room.md) | The blocks that raced a download could take its room, so that neither could be finished | fixed |
+| [B3660](B3660-outnumbered-record-kept-the-better-out.md) | An outnumbered rules record could keep every later one out | fixed |
+| [B3661](B3661-wrong-certificate-outlived-in-a-peers-claim.md) | A node that had left a wrong certificate could withhold all later ones | fixed |
+| [B3662](B3662-retired-certificate-beside-the-new-record.md) | A node showed a retired certificate beside the new record | fixed |
+| [B3663](B3663-unsigned-copy-called-signed.md) | `tessel rules show` called an unsigned copy of a record signed | fixed |
+| [B3664](B3664-second-client-followed-revoked-keys.md) | The JavaScript peer went on believing revoked keys | fixed |
 | [B3680](B3680-busy-shard-lengthens-the-page-log.md) | Busy keys in one shard made the page log longer than its bound | fixed |
 | [B3681](B3681-small-deltas-pile-up.md) | On a quiet chain small deltas piled up, and opening read each | fixed |
 | [B3682](B3682-bad-sector-read-at-every-level.md) | A long read of pages that met a bad sector was tried again at every level | fixed |

@@ -5,6 +5,8 @@ import { check, toHex } from './bytes.js'
 import { beats, verifyLink } from './chain.js'
 
 const ASK_AGAIN_MS = 500
+// For so long after a rules record, a peer's news may still be under the former keys.
+const SETTLE_MS = 10_000
 
 // Asks for the headers from a height to just below a tip. An answer may be short, and
 // short again at each try, so this goes on from where each one ends.
@@ -22,6 +24,7 @@ async function headersBelow (peer, tip, first) {
 // A Follower emits 'head' and 'final' when those move.
 export class Follower extends EventEmitter {
   #linked = new Map()
+  #changedAt = -Infinity
 
   constructor (genesis) {
     super()
@@ -50,15 +53,41 @@ export class Follower extends EventEmitter {
         // A moved chain's first block is sent as any checkpoint is, though nobody signs it.
         if (signed?.length && !signed.subarray(0, 246).equals(this.genesis.block0.raw)) await this.#link(peer, this.genesis.verifyHeader(signed))
       }).catch(error => {
-        if (!error.refusal) return peer.fail(error)
+        if (!error.refusal) return Date.now() < this.#changedAt + SETTLE_MS || peer.fail(error)
         clearTimeout(again)
         again = setTimeout(() => peer.ended?.aborted || hear(signed, null), ASK_AGAIN_MS)
       })
     }
+    peer.on('Rules', m => {
+      this.#takeRecord(m.record)
+      peer.send('RulesSeen', { keys: m.keys })
+    })
     peer.on('Announce', m => hear(m.header, null))
     peer.on('Finality', m => hear(null, m.certificate))
     peer.on('Status', m => hear(m.best, m.certificate))
   }
+
+  // Forgets the headers of other keys, final or not, and what a replaced finality key has certified. Peers then supply what is missing.
+  #takeRecord (bytes) {
+    const { genesis } = this
+    const formerKey = genesis.finalityKey
+    let final
+    try {
+      final = genesis.takeRecord(bytes)
+    } catch {
+      return // a record is never its sender's fault
+    }
+    this.#changedAt = Date.now()
+    for (const [key, header] of this.#linked) {
+      if (header !== genesis.block0 && !(this.header(header.parent) && this.#hasItsKey(header))) this.#linked.delete(key)
+    }
+    if (!formerKey.equals(genesis.finalityKey)) this.emit('final', this.final = final ?? genesis.block0)
+    const former = this.head
+    this.head = this.#bestAllowed() ?? genesis.block0
+    if (this.head !== former) this.emit('head', this.head)
+  }
+
+  #hasItsKey (header) { return header.signer.equals(this.genesis.keyAt(header.height)) }
 
   // Walks down from the tip, with requests of growing size, until it meets a header that we have.
   async #link (peer, tip) {
@@ -75,6 +104,7 @@ export class Follower extends EventEmitter {
     for (const header of missing.reverse()) {
       const parent = this.header(header.parent)
       check(parent, 'the headers do not link')
+      check(this.#hasItsKey(header), 'a rules record has voided the header meanwhile')
       verifyLink(parent, header)
       this.#linked.set(toHex(header.hash), header)
     }
@@ -84,12 +114,13 @@ export class Follower extends EventEmitter {
   #finalize (final) {
     if (final.height <= this.final.height) return
     this.final = final
-    if (!this.#containsFinal(this.head)) this.#chooseAgain()
+    const best = !this.#containsFinal(this.head) && this.#bestAllowed()
+    if (best) this.#consider(best)
     this.emit('final', final)
   }
 
   // Finds the best header that has the final one on its chain. One pass does, as parents were linked first.
-  #chooseAgain () {
+  #bestAllowed () {
     const allowed = new Set()
     let best
     for (const [key, header] of this.#linked) {
@@ -97,7 +128,7 @@ export class Follower extends EventEmitter {
       allowed.add(key)
       if (!best || beats(header, best)) best = header
     }
-    if (best) this.#consider(best)
+    return best
   }
 
   #consider (tip) {

@@ -92,10 +92,9 @@ async function withKeys (genesis, firstHash, record, id) {
       }
       check(signed >= genesis.rules.threshold, "the rules record is not signed by enough of the genesis's rules keys, for this chain")
       const chain = await withKeys(genesis, firstHash, next, nextId)
-      const sameKey = finalityKey.toLowerCase() === finalityHex
-      if (sameKey) chain.noteFinal(final)
+      if (finalityKey.toLowerCase() === finalityHex) chain.noteFinal(final)
       if (certificate) await chain.verifyCertificate(fromHex(certificate))
-      else check(sameKey && finalityHex === genesis.finalityKey.toLowerCase(), 'the rules record has a new finality key, and no certificate of it')
+      else check(finalityKey.toLowerCase() === genesis.finalityKey.toLowerCase(), 'the rules record has a new finality key, and no certificate of it')
       return chain
     },
 

@@ -147,7 +147,13 @@ test('the installed package, in Chromium', async t => {
     const { height, hash } = latest.header
     const byHeir = h => h.hash === hash ? { ...h, signature: '0x' + signWith(null, fromHex(hash), heir.privateKey).toString('hex') } : h
     const revocation = sign(rotation(2, height, height - 1), [0, 2])
+    const certified = Buffer.concat([Buffer.from('tessel/finality\x02'), Buffer.from(latest.header.raw.slice(30, 110), 'hex'), Buffer.alloc(40)])
+    const outnumbered = {
+      ...sign({ ...rotation(1, height + 9, 0), finalityKey: publicHex(heir.publicKey) }, [0, 1]),
+      certificate: '0x' + Buffer.concat([certified, signWith(null, createHash('sha256').update(certified).digest(), heir.privateKey)]).toString('hex')
+    }
     const cases = {
+      'the founding finality key, after an outnumbered change of it': [null, { verifier: { record: outnumbered }, lies: { getRules: () => revocation, getHeader: byHeir } }],
       'a block of the new key': [null, { lies: { getRules: () => revocation, getHeader: byHeir } }],
       'a rotation that is yet to come': [null, { lies: { getRules: () => sign(rotation(1, height + 9, 0), [0, 1]) } }],
       'a block of the revoked key': [/not signed with/, { lies: { getRules: () => revocation } }],

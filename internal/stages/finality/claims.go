@@ -288,7 +288,7 @@ func (t *Tracker) compare(c claim, hash chain.Hash) {
 // conflict records that a certificate contradicts a final block. The highest such is saved with the
 // finding, so that a start under another checkpoint compares it before any answer.
 func (t *Tracker) conflict(c *chain.Certificate, rival chain.Hash, onCheckpoint bool) {
-	if !counts(c, t.finalityKey) {
+	if !counts(c, t.keys) {
 		return
 	}
 	former := t.evidence.Conflict

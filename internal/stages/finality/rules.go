@@ -2,7 +2,6 @@ package finality
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -101,8 +100,8 @@ func (p *Plan) cutOffCertified() error {
 }
 
 // counts reports whether a certificate is of the finality key in force. One that was kept under an earlier key may not be.
-func counts(c *chain.Certificate, changedKey chain.Bytes) bool {
-	return changedKey == nil || c.SignedBy(ed25519.PublicKey(changedKey))
+func counts(c *chain.Certificate, g *chain.Genesis) bool {
+	return g.Record() == nil || g.VerifyCertificate(c) == nil
 }
 
 // CanRekey reports whether Rekey will do for a genesis that voids no block, so that the stages need not start again.
@@ -111,6 +110,8 @@ func (t *Tracker) CanRekey(next *chain.Genesis) bool {
 		return false
 	} else if bytes.Equal(t.finalityKey, changedKey(next)) {
 		return true
+	} else if next.Record().FinalityCertificate() == nil { // it goes back to the founding key
+		return false
 	}
 	// There is nothing to forget if the node has applied each final block, or the new key vouches for it too.
 	certified := next.Record().FinalityCertificate().Block
@@ -123,7 +124,7 @@ func (t *Tracker) CanRekey(next *chain.Genesis) bool {
 
 // Rekey goes over to the keys of a rules record that has been saved.
 func (t *Tracker) Rekey(next *chain.Genesis) {
-	t.terms.Keys, t.rules = next.Sequencers, blockstore.MarkOf(next)
+	t.keys, t.terms.Keys, t.rules = next, next.Sequencers, blockstore.MarkOf(next)
 	t.saver.SaveProgress()
 	t.saver.Hurry()
 	if key := changedKey(next); !bytes.Equal(t.finalityKey, key) {

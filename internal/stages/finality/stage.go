@@ -1,6 +1,7 @@
 package finality
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tessel-network/tessel/internal/stages/view"
@@ -19,7 +20,11 @@ func (t *Tracker) Report(p *view.Picture) {
 	saved := t.saver.Durable()
 	p.Final, p.Unlinked, p.Unconfirmed = storage.LinkedRuns(saved), saved.Final[1:], storage.Unconfirmed(saved.Earlier)
 	p.TopFinal = t.Top()
-	if c := saved.Certificate; c != nil {
+	c := saved.Certificate
+	if !bytes.Equal(saved.FinalityKey, t.finalityKey) { // until the next commit; the record is saved already
+		c = t.keys.Record().FinalityCertificate()
+	}
+	if c != nil {
 		p.Certificate, p.Certified = c, c.Block
 	}
 	for _, run := range slices.Backward(p.Unlinked) {

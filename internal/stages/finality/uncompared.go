@@ -1,7 +1,6 @@
 package finality
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -147,7 +146,7 @@ func (t *Tracker) compareKept() {
 	if !ok {
 		return
 	}
-	job := comparison{stretch: blockstore.UncomparedStretch(height), runs: runs, applied: applied, built: t.built(), key: t.finalityKey}
+	job := comparison{stretch: blockstore.UncomparedStretch(height), runs: runs, applied: applied, built: t.built(), keys: t.keys}
 	take := func(c *chain.Certificate) bool {
 		if blockstore.UncomparedStretch(c.Block.Height) != job.stretch {
 			return false
@@ -168,7 +167,7 @@ func (t *Tracker) compareKept() {
 			t.evidence.Overtaken = slices.DeleteFunc(slices.Clone(t.evidence.Overtaken), filed)
 		}
 		for _, c := range job.compared {
-			if c.twice && !bytes.Equal(job.key, t.finalityKey) {
+			if c.twice && job.keys != t.keys {
 				t.keep(c.Certificate) // the other may no longer count
 			} else if c.twice {
 				t.conflict(c.Certificate, c.final, false)
@@ -198,9 +197,9 @@ type comparison struct {
 	stretch blockstore.Span
 	runs    []blockstore.Run
 	added   []*chain.Certificate
-	applied uint64      // as saved; files lose their certificates up to here
-	built   uint64      // no new certificate up to here needs a file
-	key     chain.Bytes // see counts
+	applied uint64 // as saved; files lose their certificates up to here
+	built   uint64 // no new certificate up to here needs a file
+	keys    *chain.Genesis
 
 	compared []outcome
 	unread   error // why a header in a run could not be read
@@ -222,7 +221,7 @@ func (j *comparison) run(store storage.Store) error {
 	for _, c := range j.added {
 		if i := atHeight(list, c.Block.Height); i < 0 {
 			list = append(list, c)
-		} else if !counts(list[i], j.key) {
+		} else if !counts(list[i], j.keys) {
 			list[i] = c
 		} else if list[i].Block != c.Block {
 			j.compared = append(j.compared, outcome{c, list[i].Block.Hash, true})
@@ -232,7 +231,7 @@ func (j *comparison) run(store storage.Store) error {
 		list = slices.DeleteFunc(list, func(c *chain.Certificate) bool {
 			height := c.Block.Height
 			if !j.agrees(store, c) {
-				return !counts(c, j.key)
+				return !counts(c, j.keys)
 			}
 			return height <= j.applied || (height <= j.built && atHeight(before, height) < 0)
 		})

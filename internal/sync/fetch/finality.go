@@ -43,6 +43,9 @@ func (g *gossip) noteCertificate() {
 // it, drawn at random. It goes on until there are none.
 func (g *gossip) spreadCertificate() {
 	c := g.finality.latest
+	if c == nil { // a rules record has gone back to the founding key
+		return
+	}
 	for range max(g.finality.burst, 1) {
 		var drawn *supplier
 		behind := 0

@@ -12,6 +12,11 @@ import (
 func (f *Fetcher) Rekey(next *chain.Genesis) {
 	former := f.config.Genesis
 	f.config.Genesis = next
+	f.forgetVoid(former)
+}
+
+func (f *Fetcher) forgetVoid(former *chain.Genesis) {
+	next := f.config.Genesis
 	unlessVoid := func(h *chain.Header) *chain.Header {
 		if h != nil && !former.SequencerKey(h.Height).Equal(next.SequencerKey(h.Height)) {
 			return nil
@@ -39,7 +44,8 @@ func (f *Fetcher) Rekey(next *chain.Genesis) {
 
 // Reconsider follows Rekey once the local chain takes blocks again. Peers make each claim
 // only once, so it checks again those that failed under the former keys, or came too early.
-func (f *Fetcher) Reconsider() {
+func (f *Fetcher) Reconsider(former *chain.Genesis) {
+	f.forgetVoid(former) // stages that had stopped went on showing it
 	for _, s := range f.suppliers {
 		if s.peer.OtherKeys { // or else the keys are as they were
 			s.unverifiedBest = cmp.Or(s.unverifiedBest, s.lastBest)
