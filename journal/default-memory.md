@@ -22,6 +22,8 @@ Only the state's share grows. The others stay those of 1 GiB, since they are bou
 | **The same share of what is usable as it has of what is in use** | Chosen. The shares sum to the whole, whatever the other programs are, and a lone node gets all |
 
 The rule holds for the machine and for each cgroup above the process, and the least counts. A node uses most of its budget, so its share rises until the pool is nearly full. If another program grows, the share falls, and the state stores pages until it fits.
+It then moves its nodes out of the last slabs of its heap, and returns those to the system ([B3640](bugs/B3640-memory-never-given-back.md)). It keeps seven eighths of the grant, so that this does not recur at each small fall.
+Releasing the gaps between nodes in place was not built: most are smaller than a page of the system's, and the slabs are in huge pages.
 
 It was tried with three processes in one real cgroup of 10 GiB (version 1), each with the node's rule and a stand-in for a state that wanted 14 GiB. They started together. Another program then took 3 GiB in 6 s, and later left.
 
@@ -36,6 +38,7 @@ Their budgets can then exceed what is usable by those unused shares, which the s
 ## What it does not cover
 
 - The first GiB is taken without asking, as before. A machine needs that for each node.
-- A program that takes more than the spare memory within a second is quicker than the node. An idle chain gives no memory back.
+- A program that takes the spare memory within a few seconds is quicker than the node, which has to write the pages that it gives up. Nothing is given back amid a window of replay, or while a branch holds the old tree.
+- A signer's own state has 192 MiB whatever its size, and no setting.
 - A replay from genesis gains from more memory than the tip does, and from a larger share for headers. That still takes `--memory`.
 - An embedded node grows only after `TuneRuntime`, as the rest of the process is not its own. A `GOMEMLIMIT` bounds the growth.

@@ -32,7 +32,7 @@ const (
 	usualSpareBytes = 1280 << 20
 
 	// A reading of the system's memory is good for readingTime, unless the state has taken readingBytes more.
-	readingTime, readingBytes = time.Second, 64 << 20
+	readingTime, readingBytes = 400 * time.Millisecond, 64 << 20
 )
 
 // usableBytes is how much of a machine or a container may go to budgets.
@@ -145,10 +145,14 @@ func (m *stateMemory) shortage() monitor.Shortage {
 		return leastBytesWith(func(bytes int64) bool { return int64((&Config{MemoryBytes: int(bytes)}).stateBytes()) >= state })
 	}
 	needed := budgetFor(m.demand.Needed)
-	return monitor.Shortage{
+	s := monitor.Shortage{
 		Budget: m.besideTheState() + m.granted, Needed: needed, Wanted: budgetFor(m.demand.Wanted),
 		Machine: leastBytesWith(func(bytes int64) bool { return usableBytes(bytes) >= needed }), Fixed: m.cfg.mostBytes == 0,
 	}
+	if !s.Fixed && m.cfg.mostBytes < needed {
+		s.HeapLimit = needed + heapMarginBytes
+	}
+	return s
 }
 
 // leastBytesWith finds the least size that is enough, in whole MiB.

@@ -108,3 +108,14 @@ func TestTheMemoryThatAShortNodeNamesIsEnough(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatOnlyGOMEMLIMITKeepsShortNamesALimitThatIsEnough(t *testing.T) {
+	demand := demandOf(300 * gib)
+	m := growingMemory(func() sysmem.Reading { return sysmem.Reading{Machine: sysmem.Pool{Limit: 512 * gib}} })
+	m.cfg.mostBytes = 2 * gib
+	m.grant(demand)
+	limit := m.shortage().HeapLimit
+	if m.cfg.mostBytes = limit - heapMarginBytes; m.grant(demand) != demand.Needed {
+		t.Errorf("a limit of %d bytes leaves it %+v", limit, m.shortage())
+	}
+}

@@ -354,6 +354,8 @@ func shortOfMemory(e evidence) *api.Finding {
 	advice := fmt.Sprintf("Give it a machine or a container with %s that no other program uses.", units.Bytes(s.Machine))
 	if s.Fixed {
 		advice = fmt.Sprintf("Leave out --memory, or raise it to at least %dMiB. That takes a machine or a container of %s.", s.Needed/mib, units.Bytes(s.Machine))
+	} else if s.HeapLimit > 0 {
+		advice = fmt.Sprintf("Leave out GOMEMLIMIT, or raise it to at least %dMiB. That takes a machine or a container of %s.", s.HeapLimit/mib+1, units.Bytes(s.Machine))
 	}
 	f := finding(api.Warning, "low-memory",
 		fmt.Sprintf("The state's tree does not fit in memory, so a block takes up to three times the work of the disk. The node needs %s, and has %s.",

@@ -56,6 +56,7 @@ type Shortage struct {
 	Budget, Needed, Wanted int64 // of the whole node: what it has, what the tree would fit in, and what is best
 	Machine                int64 // that has room for Needed
 	Fixed                  bool  // the operator has set the budget
+	HeapLimit              int64 // that GOMEMLIMIT would have to be; zero unless it is too low
 }
 
 // Facts are what never changes about a node.

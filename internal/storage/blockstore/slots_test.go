@@ -17,6 +17,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/faultfs"
 )
 
@@ -202,5 +203,59 @@ func TestAClosedStoreLeavesTheCopiesOfTheReleaseAndNoOtherPassesForThose(t *test
 	}
 	if again := open(t, cutShort); !again.FoundDamage() || !again.Progress().HighWater.Unknown {
 		t.Errorf("a copy that was cut short passed: %+v", again.Progress().HighWater)
+	}
+}
+
+func TestAPowerCutAtAnyStepOfACleanStopOrOfTheNextStartIsNoDamageAndEitherCopyAloneHasTheLastHead(t *testing.T) {
+	testmark.Slow(t)
+	for last := uint64(1); last <= 2; last++ { // which end in different slots
+		disk, stopping := vfs.NewCrashableMem(), false
+		var cuts []*vfs.MemFS
+		s := open(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if stopping && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				cuts = append(cuts, without(t, disk), without(t, asItIs(disk)))
+			}
+			return nil
+		})))
+		for height := range last {
+			must(t, s.Commit(tipBatch(height+1)))
+		}
+		stopping = true
+		must(t, s.Close())
+		for _, stop := range append(cuts, without(t, disk)) {
+			for _, cut := range cutStarts(t, stop) {
+				for _, path := range recordPaths {
+					wantMarked(t, open(t, without(t, cut, path, "data/blocks")), last, true)
+				}
+				wantMarked(t, open(t, cut), last, false)
+			}
+		}
+	}
+}
+
+func TestNoHarmToTheSlotsOfBothCopiesPassesAnOlderHeadOffAsTheLast(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	s := open(t, disk)
+	for height := range uint64(3) {
+		must(t, s.Commit(tipBatch(height+1)))
+	}
+	sound := bytesOf(t, disk, recordPaths[0])
+	older, newer := sound[:copySlotBytes], sound[copySlotBytes:]
+	harms := [][]byte{nil, older, newer, slices.Concat(newer, older), slices.Concat(older, older), slices.Concat(newer, newer)}
+	for at := 0; at < len(sound); at += sectorBytes {
+		flipped, zeroed := slices.Clone(sound), slices.Clone(sound)
+		flipped[at+at/sectorBytes*33] ^= 1
+		clear(zeroed[at:][:sectorBytes])
+		harms = append(harms, flipped, zeroed)
+	}
+	for i, harmed := range harms {
+		one := without(t, disk, "data/blocks")
+		overwrite(t, one, recordPaths[i%2], harmed)
+		both := without(t, one)
+		overwrite(t, both, recordPaths[1-i%2], harmed)
+		wantMarked(t, open(t, one), 3, true)
+		if again := open(t, both); !again.FoundDamage() || !again.Progress().HighWater.Unknown {
+			t.Errorf("harm %d to both copies leaves %+v", i, again.Progress().HighWater)
+		}
 	}
 }

@@ -50,8 +50,8 @@ type Options struct {
 	Dir         string
 	Genesis     chain.Ref // the head of a new, empty state, at any height
 	MemoryBytes int       // 0 means 192 MiB
-	// Grant, unless it is nil, replaces MemoryBytes once the state's size is known, and again whenever the head moves.
-	// Changes wait for it, so it must be quick.
+	// Grant, unless it is nil, replaces MemoryBytes once the state's size is known, and again whenever the head moves
+	// or some time has passed. If it falls, memory goes back to the system. Changes wait for it, so it must be quick.
 	Grant func(Demand) int64
 	// PageCacheBytes is how much of the state the system has room to cache. A state of more
 	// than twice that is read past the cache. Zero means any amount.

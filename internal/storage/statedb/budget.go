@@ -9,6 +9,7 @@ import (
 type budget struct {
 	*limits
 	granted *atomic.Int64
+	highest *atomic.Int64      // that has been granted since memory was last given back
 	grant   func(Demand) int64 // nil if the budget never changes
 }
 
@@ -21,7 +22,7 @@ type Demand struct {
 }
 
 func newBudget(l *limits, o Options) budget {
-	b := budget{l, new(atomic.Int64), o.Grant}
+	b := budget{l, new(atomic.Int64), new(atomic.Int64), o.Grant}
 	b.granted.Store(int64(cmp.Or(o.MemoryBytes, defaultMemoryBytes)))
 	return b
 }
@@ -41,6 +42,18 @@ func (b budget) follow(root totals, h *heap) {
 	b.granted.Store(b.grant(Demand{
 		Needed: bytesFor(b.maxSweepPerLeaf), Wanted: bytesFor(b.minSweepPerLeaf), Held: h.bytes(), State: root.extentBytes,
 	}))
+	b.highest.Store(max(b.highest.Load(), b.bytes()))
+}
+
+func (b budget) hasFallenBelow(heapBytes int64) bool {
+	return b.bytes() < min(b.highest.Load(), heapBytes)
+}
+
+// settle forgets a higher grant, once the heap fits the present one.
+func (b budget) settle(heapBytes int64) {
+	if heapBytes <= b.bytes() {
+		b.highest.Store(b.bytes())
+	}
 }
 
 const (
@@ -68,6 +81,9 @@ func (b budget) recentBytes() int64 { return b.treeBytes() + b.bytes()/128 }
 
 // versionBytes are for all versions. The rest is for their garbage, the workers and three small caches.
 func (b budget) versionBytes() int64 { return b.bytes() / 16 * 13 }
+
+// keptBytes of the heap stay when memory is given back. They have room for the tree, and for the gaps in it.
+func (b budget) keptBytes() int64 { return b.bytes() / 8 * 7 }
 
 func (b budget) cachedRecords() int { return max(int(b.bytes()/64)/(b.tableLeaves*leafBytes), 64) }
 

@@ -44,6 +44,9 @@ func (u *upkeep) start() {
 	}
 	u.delay = time.AfterFunc(upkeepDelay, u.wakeAll)
 	u.delay.Stop()
+	if u.store.writer.budget.grant != nil {
+		u.running.Go(func() { u.watchGrant(ctx) })
+	}
 	u.running.Go(func() {
 		ticker, next := time.NewTicker(scrubInterval), uint64(0)
 		defer ticker.Stop()

@@ -1,0 +1,91 @@
+package statedb
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tessel-network/tessel/internal/dev/refchain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
+)
+
+// tinyBuckets give a state of a few megabytes a tree of many slabs.
+var tinyBuckets = func() limits {
+	l := smallPages
+	l.groupBytes, l.bucketBytes, l.extentBytes = 80, 160, 2560
+	return l
+}()
+
+func TestAStateGivesItsMemoryBackWhenItsGrantFallsThoughNoBlockComes(t *testing.T) {
+	testmark.Long(t)
+	disk := vfs.NewCrashableMem()
+	var grant atomic.Int64
+	grant.Store(64 << 20)
+	o := tinyOptions(disk, 1<<20)
+	o.Inline, o.Grant = false, func(Demand) int64 { return grant.Load() }
+	s, err := open(o, tinyBuckets)
+	must(t, err)
+	workload := refchain.New(1, refchain.Reference)
+	made := produceSome(t, s, &workload, 50, 3000)
+	for range 2 {
+		view, err := s.View(Latest)
+		must(t, err)
+		held := s.Stats().MemoryBytes
+		grant.Store(held / 3 * 2)
+		must(t, s.writer.giveBack())
+		view.Close() // which has kept the old tree until now
+		for limit := testmark.Within(t, 15*time.Second); s.Stats().HeapBytes > grant.Load(); time.Sleep(10 * time.Millisecond) {
+			if limit.Err() != nil {
+				t.Fatalf("a tree of %d bytes was granted two thirds, and its heap still has %d", held, s.Stats().HeapBytes)
+			}
+		}
+		must(t, errors.Join(s.Scrub(t.Context()), s.Unwind(s.Head().Height-3)))
+		must(t, s.Apply(t.Context(), Each(made[len(made)-3:]...)))
+		made = produceSome(t, s, &workload, 3, 200)
+	}
+	must(t, s.Flush())
+	o.FS = disk.CrashClone(vfs.CrashCloneCfg{})
+	again, err := open(o, tinyBuckets)
+	must(t, err)
+	if again.Head() != s.Head() {
+		t.Errorf("it opens at %s, and not at %s", again.Head(), s.Head())
+	}
+	must(t, errors.Join(again.Scrub(t.Context()), again.Close(), s.Close()))
+}
+
+func TestGivingMemoryBackAmidBlocksReorgsAndCheckpointsChangesNoRoot(t *testing.T) {
+	testmark.Slow(t)
+	source, err := open(tinyOptions(vfs.NewMem(), 64<<20), tinyBuckets)
+	must(t, err)
+	workload := refchain.New(2, refchain.Reference)
+	blocks := produceSome(t, source, &workload, 50, 400)
+
+	disk := vfs.NewCrashableMem()
+	var grant atomic.Int64
+	grant.Store(64 << 20)
+	o := tinyOptions(disk, 1<<20)
+	o.Inline, o.Workers, o.Grant = false, 2, func(Demand) int64 { return grant.Load() }
+	s, err := open(o, tinyBuckets)
+	must(t, err)
+	must(t, s.Apply(t.Context(), Each(blocks[:20]...)))
+	for i := 20; i < len(blocks); i++ {
+		grant.Store(s.Stats().HeapBytes * int64(2+i%2*10) / 3)
+		gave := make(chan error)
+		go func() { gave <- s.writer.giveBack() }()
+		switch i % 5 {
+		case 0:
+			must(t, errors.Join(s.Unwind(blocks[i-7].Ref.Height), s.Apply(t.Context(), Each(blocks[i-6:i]...))))
+		case 1:
+			must(t, s.Flush())
+			cut := tinyOptions(disk.CrashClone(vfs.CrashCloneCfg{}), 64<<20)
+			again, err := open(cut, tinyBuckets)
+			must(t, err)
+			must(t, errors.Join(again.Apply(t.Context(), Each(blocks[i])), again.Damage(), again.Close()))
+		}
+		must(t, errors.Join(s.Apply(t.Context(), Each(blocks[i])), <-gave))
+	}
+	must(t, errors.Join(s.Scrub(t.Context()), s.Damage(), s.Close(), source.Close()))
+}
