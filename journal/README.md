@@ -81,6 +81,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [health.md](health.md) | Why a node's own delays do not end a refusal, how every unready node gets a finding, and what clocks and retired keys can do to staleness |
 | [trial-of-finality.md](trial-of-finality.md) | What a tester found with real watchers under faults, and a verdict on each promise |
 | [trial-of-health.md](trial-of-health.md) | What a tester found in readiness, staleness, rotations and mistaken genesis files, and what held |
+| [trial-of-joining.md](trial-of-joining.md) | What a tester found in the page log and in joins under power cuts, and how long an aged tree takes to open |
 | [trial-of-signers.md](trial-of-signers.md) | What a tester found in settling, overruling, restoring and upgrading, and whether the signers' changed tests are as strict |
 | [trial-of-state.md](trial-of-state.md) | What a tester found in patches at the head and in the replacement of a state, and what held |
 | [trial-of-subscribers.md](trial-of-subscribers.md) | What a tester found in undos and in queries that wait for the disk, and why queries are slow after a restart |

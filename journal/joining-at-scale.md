@@ -28,7 +28,7 @@ Loading lazily was not built: one full block writes to every shard, and a shard'
 
 **At full size it first gained nothing.** On a quiet machine, both versions took 32 to 35 s to open an aged tree, read 9.3 GB, and *wrote* 5. Neither was at the tip when its run was ended, roughly 35 s later.
 Other programs held half of that machine's memory, so the budget began small and was to grow as the node loaded. Opening asked for it only once, and wrote out the shards that did not fit, to read them back.
-It now [asks before each shard](default-memory.md). That cause was read from the code, and the aged run has not been repeated since.
+It now [asks before each shard](default-memory.md). That cause was read from the code, and the aged run has been repeated only [on a quarter of the tree](trial-of-joining.md).
 A run with a young tree of 3 GB has: the node had opened it and replayed its saved blocks after 13.7 s, having read 3.8 GB and written 0.2, and was at the tip after 24.8 s. Its values were in memory-backed files.
 
 ## Which shards to copy
@@ -73,3 +73,10 @@ Its tests found that the two agree on keys and nonces with parts of small order,
 
 Fetching the state while the headers link would hide all of that time, and was not built. Chunks would then be imported under a certificate that is not yet tied to the checkpoint, and every path of a restart would have to allow for that.
 It would save about 3 minutes of 50 for a checkpoint that is ten days old, and nothing for a recent one.
+
+It is not simple, since the snapshot's invariant is that every imported chunk is of a final block on the checkpoint's chain. It could be built so:
+
+1. Take the header that the highest certificate names, check both signatures, and prove chunks against it. Keys may change on the way, so this holds only under the newest rules that the node has checked.
+2. Mark the download as not linked, in the same commit as its first chunk. A start must find that mark, and an older version must not resume such a download.
+3. While the mark stands, neither roll the chunks forward, nor serve them, nor let them replace a state. Fetch the blocks above the first chunk's meanwhile, or the server may prune them.
+4. Clear it once the saved final run joins the checkpoint to every chunk's block. If the two conflict, halt as now, and delete the chunks.

@@ -180,7 +180,7 @@ The rest of this page lists limits and missed goals of speed. A model read each 
 ## The state
 
 - The store alone takes more CPU than the node's limits leave it, and cold it writes 17 MB for a full block, against 10 for the node ([why](cheaper-state.md#what-is-missed)).
-- A restart at 300 GB is within its limit only by [a model](cheaper-state.md#the-cost-model), and with a disk that reads about 400 MB/s. One amid a replay loses up to a sixth of the state in work.
+- A restart at 300 GB, after long at the peak, [probably misses its limit](trial-of-joining.md#a-restart-after-long-at-the-peak). One amid a replay loses up to a sixth of the state in work.
 - A block waits for two fsyncs, and [one cannot keep the promises](head-record.md#fewer-waits). Outside the state it takes [many times the CPU that it must](cheaper-packets.md#a-second-look-on-a-cold-state), mostly to wake threads.
 - The default memory budget has [not been tried](default-memory.md#sharing-a-machine) under cgroups of version 2, or with a state that is large enough to raise it.
 - A node with all its blocks reads every one of them to build a lost bucket, though a peer could have supplied it at once.
