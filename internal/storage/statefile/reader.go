@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"sort"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/redact"
@@ -132,7 +133,7 @@ func (r *Reader) readIndex() error {
 	in, count := bufio.NewReader(r.in), (end-tail.Index)/markBytes
 	step := count/maxMarks + 1
 	var b [markBytes]byte
-	for i := range count {
+	for i, began := int64(0), time.Now(); i < count && time.Since(began) < patience.index; i++ {
 		if _, err := io.ReadFull(in, b[:]); err != nil {
 			return err
 		}

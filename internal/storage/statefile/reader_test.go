@@ -103,6 +103,33 @@ func TestAHugeIndexTakesLittleMemoryAndStillLeadsToEveryChunk(t *testing.T) {
 	}
 }
 
+func TestAnIndexThatComesSlowlyIsDoneWithout(t *testing.T) {
+	usual := patience
+	defer func() { patience = usual }()
+	patience.index = 10 * time.Millisecond
+	want := someState(400)
+	_, file := mustBuild(t, strings.Join(linesOf(want), ""), tight)
+	index := int(binary.BigEndian.Uint64(file[int64(len(file))-tailBytes:]))
+	var sentAll atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var first int
+		if fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &first); first < index || first >= len(file)-int(tailBytes) {
+			sendPart(w, r, file[:max(index, first+int(tailBytes))], fmt.Sprint(len(file)))
+			return
+		}
+		time.Sleep(patience.index)
+		sentAll.Store(first+markBytes >= len(file)-int(tailBytes))
+		sendPart(w, r, file[:first+markBytes], fmt.Sprint(len(file)))
+	}))
+	defer server.Close()
+	if got, err := readFrom(t, server.URL, 0); err != nil || !maps.EqualFunc(got, want, bytes.Equal) || sentAll.Load() {
+		t.Fatalf("it read %d keys, and waited for the whole index: %t; %v", len(got), sentAll.Load(), err)
+	}
+	if got, err := readFrom(t, server.URL, 3<<62); err != nil || len(got) == 0 || len(got) > len(want)/2 {
+		t.Fatalf("the last quarter has %d keys: %v", len(got), err)
+	}
+}
+
 func TestADownloadCarriesOnWhereItWas(t *testing.T) {
 	usual := patience
 	defer func() { patience = usual }()

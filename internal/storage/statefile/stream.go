@@ -19,7 +19,8 @@ var patience = struct {
 	stall time.Duration // with no byte, after which it connects again
 	pause time.Duration // before the first retry, and then twice as long each time
 	tries int           // in a row that bring nothing
-}{30 * time.Second, 250 * time.Millisecond, 9}
+	index time.Duration // after which the rest of the index is done without, since a node's start waits for it
+}{30 * time.Second, 250 * time.Millisecond, 9, 10 * time.Second}
 
 // IsURL tells a URL from a path.
 func IsURL(location string) bool {
