@@ -94,6 +94,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [head-record.md](head-record.md) | Why a start ends on a proof, and what the disk records in place of guessing the former head |
 | [damaged-files.md](damaged-files.md) | Lost, stale and misplaced files in the block store: what to trust, how to repair, and what it costs |
 | [coming-back.md](coming-back.md) | History by bytes, a skip that races the blocks in place of a long wait, and how fast old blocks come from slices |
+| [trial-of-coming-back.md](trial-of-coming-back.md) | What a tester found in skips, extra blocks and slow state files, and what the window of unsaved downloads costs |
 | [returning-nodes.md](returning-nodes.md) | Skipping ahead when peers have pruned the next block, and two ways in which saved work went backwards |
 | [state-storage.md](state-storage.md) | A state that checks every root at batch speed |
 | [state-integrity.md](state-integrity.md) | Never a wrong value from a damaged file, and bounds for the worst legal chain |
