@@ -20,7 +20,7 @@ All six are fixed. Reading found no way in which a given `--history`, an archive
 - **Power cuts in a skip.** Four real nodes on ext4 images skipped 9 times, each after 30.5 to 39.1 s, and lost power 21 times. Each then reached the tip, passed `tessel db check`, and took back nothing that it had reported.
 - **Thin links.** Real nodes past their checkpoint got blocks of 1 MB at 12 and 24 KB/s for 200 s, one every 86 and 42 s, and did not skip. `28fb20fa` began a skip on both links.
 - **Flapping links.** Nor did three skip whose only peer ran for 4 s, and was then frozen for 13, 25 or 40.
-- **B3560.** `storm-liars` passed LIARS runs of LIARS. It had failed 3 of 16, so that many passes would happen by chance about one time in four.
+- **B3560.** `storm-liars` passed 7 runs of 7. It had failed 3 of 16, so that many passes would happen by chance about one time in four.
 - `returning`, `storm-away`, `storm-power-cuts` and 14 smaller jobs on skips and state files passed once each, and so did 160 seeds of the swarm.
 - The marked tests of `core`, `serve` and `fetch` failed only for bugs that were listed as open. The race detector found nothing in the tests of skips, seeds and history.
 
@@ -34,7 +34,7 @@ Simulated, with one seed, and with the window switched off for comparison. The h
 | With 300 to 900 ms, on 10 Mbit/s to 1 Gbit/s | from 19% less to 19% more. Blocks of 1 and 20 KB mostly lose, by up to 4.5 s |
 | With one honest peer among 20 liars, of eight kinds | from 35% less to 64% more. The worst is 13.5 s for 8.3, among liars that withhold headers |
 
-No case starved.
+No case starved. On 1 Gbit/s with a delay, only blocks of 1 KB were measured: with larger ones the delayed answers overflowed the send queue, with and without the window.
 
 ## The changed tests
 

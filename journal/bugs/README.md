@@ -764,6 +764,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3622](B3622-skip-for-a-slower-state.md) | A node gave up a large backlog that was coming fast, for a state that hardly came at all | fixed |
 | [B3623](B3623-extra-blocks-deleted-in-vain.md) | Thirty seconds without a block deleted all extra blocks, though that made no room for a skip | fixed |
 | [B3624](B3624-missed-blocks-take-the-room.md) | The blocks that raced a download could take its room, so that neither could be finished | fixed |
+| [B3625](B3625-slow-index-holds-the-start.md) | A `--snapshot` server that was slow with the file's index held up the start | fixed |
 | [B3640](B3640-memory-never-given-back.md) | A node kept its memory when its budget fell, and was killed | fixed |
 | [B3641](B3641-advice-under-gomemlimit.md) | A node that `GOMEMLIMIT` kept short asked for a larger machine | fixed |
 | [B3660](B3660-outnumbered-record-kept-the-better-out.md) | An outnumbered rules record could keep every later one out | fixed |
