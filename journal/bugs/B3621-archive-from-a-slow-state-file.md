@@ -5,7 +5,7 @@
 ## How it showed
 
 A tester (a model) found it before any release. An archive of a chain that had moved at block 100 got the first state file from a server that paused for 15 s. It went live with its base at 115, and no warning.
-The 10 s of patience are counted over the whole download, so any large file would have done that. [The manual](../moving-a-chain.md) gives this as the way to a node that has checked every block.
+The 10 s of patience are counted over the whole download, so any large file would have done that. [The manual](../../docs/moving-a-chain.md) gives this as the way to a node that has checked every block.
 
 ## Cause
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Its author had noted the risk before any release, and a tester (a model) showed it with a server that sent one entry at a time. The node meets no peer until it has opened the file, so it could not [ask them beside it](../moving-a-chain.md#starting-a-node-from-a-file).
+Its author had noted the risk before any release, and a tester (a model) showed it with a server that sent one entry at a time. The node meets no peer until it has opened the file, so it could not [ask them beside it](../../docs/moving-a-chain.md#starting-a-node-from-a-file).
 
 ## Cause
 
