@@ -17,7 +17,9 @@ Blocks of 100 kB came five times a second. The neighbour was another program in 
 | A newcomer that fetches the state | 3,000 | | 130 while it fetched, and then 1,390 | none |
 | A start with too little | 1,600, 2,600 and 3,400 | | 630, 1,430 and 2,160 | none |
 
-**Giving memory back costs lag.** While the neighbour grew, the largest node's head twice stood nearly still for about 8 s, and it was `syncing` for part of that time. It then caught up.
+**Giving memory back costs lag.** While the neighbour grew, the largest node's head stood nearly still for 8 to 16 s at a time, and it was `syncing` for part of that. It then caught up.
+One more run, on cores of its own, timed the rounds: 12 in 42 s, of 0.7 to 2.2 s each, mostly with the lock on changes. Up to 1.4 s of one went to storing pages, and about 0.8 to walking and copying the tree. Three freed nothing.
+The longest stall had three rounds in a row. Working a shard at a time between blocks would shorten it, and was not built.
 
 ## The record
 
@@ -27,7 +29,7 @@ Blocks of 100 kB came five times a second. The neighbour was another program in 
 | Each sector of either slot flipped or zeroed; slots swapped, doubled or cut off; with `blocks/` lost | One harmed copy is reported, and the other counts. Two leave the head unknown, and never an older one |
 | Back to `28fb20fa` after a clean stop, and forward again | No complaint |
 | The same after a kill | Nothing is lost. The release calls both copies damaged, and either version then waits for a fresh block. [The manual](../docs/upgrading.md#going-back) now says so |
-| All ten `storm-*` jobs, all of `e2e/releases`, and the marked tests of `stages` | They pass, but for the test of the open B931, which must fail. The storms and `stages` ran before the fixes above |
+| All ten `storm-*` jobs, all of `e2e/releases`, and the marked tests of `stages` | They pass, but for the test of the open B931, which must fail. The storms and `stages` ran before the fixes above, and `storm-power-cuts` again after them, with another seed |
 
 The first two are now in `slots_test.go`.
 
