@@ -784,5 +784,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3722](B3722-late-record-voids-confirmed-blocks.md) | A late record could void confirmed blocks without force | fixed |
 | [B3723](B3723-choice-of-leader-is-lost.md) | An operator's choice of a leader was lost with the member that had handed over | fixed |
 | [B3724](B3724-lead-goes-to-unfit-near-members.md) | The lead went too often to a member that only seemed to be the best | fixed |
+| [B3725](B3725-released-group-waits-for-a-format.md) | A group that was released on empty disks signed nothing, if its chain had a rules record | fixed |
 
 <!-- end of generated text -->

@@ -20,6 +20,7 @@ import (
 //   - It exchanges nothing with a program that does not know its format.
 //
 // To keep the group whole, the first member to raise it waits until all report that they know it. The others follow that one.
+// A release waits for none that is missing, since the group may have lost its format with its disks.
 
 // oldestRelease is the one that has format 1, and whose members this version works with.
 const oldestRelease = "28fb20fa"
@@ -77,10 +78,10 @@ func (s *store) format() int {
 	return s.state.Format
 }
 
-// followFormat takes the format that all members know, or that any has taken.
-func (g *Group) followFormat(heard answers) {
+// followFormat takes the format that all of some members know, or that any has taken.
+func (g *Group) followFormat(members roster, heard answers) {
 	format := g.cfg.knows
-	for _, s := range g.roster() {
+	for _, s := range members {
 		format = min(format, heard.of(s).Knows)
 	}
 	for _, got := range heard {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 
@@ -195,4 +196,24 @@ func TestAMemberOfAReleaseBefore28fb20faIsRefusedByName(t *testing.T) {
 		ping := &raft.AppendEntriesRequest{RPCHeader: raft.RPCHeader{ID: []byte(old.ID())}}
 		return m.group().transport.admit(raft.RPC{Command: ping, RespChan: make(chan raft.RPCResponse, 1)}) == errTooOld
 	})
+}
+
+func TestAGroupThatIsReleasedOnEmptyDisksWaitsForTheFormatOfNoMissingMember(t *testing.T) {
+	testmark.Slow(t)
+	for _, knows := range []int{0, 1} { // by one that runs
+		t.Run(fmt.Sprint(knows), func(t *testing.T) {
+			c := runningCluster(t, 3)
+			c.kill(c.machines...)
+			c.machines[2].cfg.knows = knows
+			for _, m := range c.machines[1:] {
+				c.restartOn(m, vfs.NewCrashableMem())
+			}
+			c.release(c.machines[1])
+			c.confirmed = nil
+			c.commit(1)
+			if err := c.machines[1].group().CheckFormat(journal.RulesFormat); (err == nil) != (knows == 0) {
+				t.Errorf("beside a member that knows format %d: %v", knows, err)
+			}
+		})
+	}
 }

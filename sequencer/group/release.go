@@ -174,6 +174,7 @@ func (g *Group) trust(ctx context.Context) error {
 		return errors.New("every member that it hears has an empty disk")
 	}
 	g.cfg.Log.Warn("the operator has released this member")
+	g.followFormat(members.answering(heard), heard)
 	g.recovery.released.Store(true)
 	g.setBound(term, bound)
 	return g.Err()

@@ -203,7 +203,7 @@ func (g *Group) survey(ctx context.Context) answers {
 	g.lag.note(longest)
 	all[g.self.String()] = answer{report: g.report()}
 	g.heard.Store(&all)
-	g.followFormat(all)
+	g.followFormat(g.roster(), all)
 	return all
 }
 
