@@ -97,7 +97,7 @@ Five faults were found, most of them in what outlives the stages and a real star
 For the last, every node of 520 swarm runs made its stages again at random moments, most often while it had no state or a damaged one. The check against needless refusals was left out, since such a node needs a new proof. No run had a wrong answer or lost a block.
 One small fault remains: an answer that arrives while the stages are stopped is dropped, and in 4 runs was asked for again over 3 s after it had come. In an earlier run a node with a damaged state and no finality at all was still waiting at the end; I did not show that it would have waited without the restarts.
 
-With five joining nodes on one address, twelve changes of key in a few seconds, the race detector and a starved machine, two runs still took over 40 s after B3520 was fixed. Their supplier was not answering in time. I suspect its limit on what one host may cancel, and did not confirm that. The test that is kept has two nodes, on two addresses.
+With five joining nodes on one address, twelve changes of key in a few seconds, the race detector and a starved machine, two runs still took over 40 s after B3520 was fixed. Their supplier was not answering in time. [A trial](trial-of-the-rules-record.md) later saw its limit on what one host may cancel at work. The test that is kept has two nodes, on two addresses.
 
 ## Finality by m of n
 

@@ -420,3 +420,42 @@ func TestANodeTakesABetterRecordThatHasTheFoundingFinalityKey(t *testing.T) {
 	must(t, n.Close())
 	awaitAnswer(t, run(t, ruledConfig(fs)), "true10")
 }
+
+func TestAMovedChainRevokesItsKeyAndThenReplacesItsRulesKeys(t *testing.T) {
+	const first = 9_000_000
+	moved := func(fs vfs.FS, rulesSeed uint64, peers ...*Node) Config {
+		cfg := ruledConfig(fs, peers...)
+		cfg.Genesis.Block0.Height, cfg.Genesis.Sequencers[0].FromHeight = first, first+1
+		refchain.AddRules(cfg.Genesis, rulesSeed)
+		return cfg
+	}
+	fs := vfs.NewMem()
+	source := run(t, moved(vfs.NewMem(), 1))
+	n := run(t, moved(fs, 1, source))
+	await(t, "the first block", func() bool { return source.head().Height == first })
+	fork := grow(t, keys.SequencerKey, "true", 1, source, n)
+	grow(t, keys.SequencerKey, "stolen", 3, source, n)
+	r := rotationOf(source, fork.Height+1, heir.SequencerKey)
+	must(t, source.SubmitRules(t.Context(), r, true))
+	grow(t, heir.SequencerKey, "heir", 2, source, n)
+
+	must(t, n.Close())
+	cfg := moved(fs, 2, source)
+	n = run(t, cfg)
+	if _, _, err := n.Get(api.Latest, []byte("k")); !errors.Is(err, api.ErrNotLive) {
+		t.Errorf("with no record of the new rules keys: %v", err)
+	}
+	must(t, n.Close())
+	published, err := cfg.Genesis.With(refchain.SignRecord(r, 2))
+	must(t, err)
+	cfg.Genesis = published
+	n = run(t, cfg)
+	head := grow(t, heir.SequencerKey, "heir", 1, source, n)
+	third := refchain.NewNetwork(3).SequencerKey
+	next := rotationOf(n, head.Height+1, third)
+	if err := n.SubmitRules(t.Context(), next, false); !errors.Is(err, api.ErrRejected) {
+		t.Errorf("a record of the former rules keys: %v", err)
+	}
+	must(t, n.SubmitRules(t.Context(), refchain.SignRecord(next, 2), false))
+	grow(t, third, "third", 1, n, source)
+}
