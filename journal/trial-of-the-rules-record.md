@@ -16,15 +16,15 @@ All are fixed. The model had missed the first. Its cure gives up a little of hol
 
 ## By the runbook
 
-Three runs had three signers, five nodes, and 20 or 50 kB every 100 ms. A standby, a node and the leader were killed at different steps, and one node was paused through each whole step.
+Four runs had three signers, five nodes, and 20 or 50 kB every 100 ms. A standby, a node and the leader were killed at different steps, and one node was paused through each whole step, or in the last run cut off by a firewall. Three runs came after the fixes.
 Go's verifier and two subscribers read throughout. One run also had Chromium with the first genesis, and a node of `28fb20fa`.
 
 | | Worst | Limit |
 |---|---:|---:|
 | Longest wait for a block, in a rotation or a change of the finality key | 186 ms | 1 s |
-| From a revocation until every node answers on the true chain | 2.7 s | 10 s |
+| From a revocation until every node answers on the true chain | 2.8 s | 10 s |
 | From the record until every node has left a wrong certificate | 2.4 s | |
-| The paused node, from its waking | 1.1 s | |
+| The paused or cut-off node, from its return | 2.0 s | |
 
 No node banned a peer. Each subscriber undid the thief's blocks without a break. The browser followed all five records, and was refused only while its node was not live. The released node stopped at the rotation, and reported `old-genesis`.
 
@@ -60,5 +60,5 @@ One older test had been broken, since a genesis file's errors came in another or
 
 ## Not tried
 
-A state of gigabytes. A power cut or a cut link on real processes: the first is tested in one process at every write, and a pause stood in for the second.
+A state of gigabytes. A power cut of real processes, which is tested in one process at every write.
 A record during a skip. A moved chain and a replacement of the rules keys were tried only in one process. An answer that comes while the stages are stopped is still fetched twice.
