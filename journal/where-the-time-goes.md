@@ -54,6 +54,57 @@ A node's work cannot be moved to another, so the only cure is less CPU for each 
 
 So the order of work is the commit, then the node's CPU, and the relay last.
 
-## After it
+## After the first changes
 
-The first question is whether commits still queue at the peak on real machines, and in which step. On one machine they do not. That needs only the three signers and a few nodes, so a cluster of twelve comes before the large one.
+The commit took one round trip, a block's segments [left while it committed](sending-ahead.md), and the state's sweep ran beside its lock. The 4,000 nodes have no group and next to no state, so only the peak was run again.
+
+### On eleven machines
+
+The first question was whether commits still queue, which needs only the signers and a few nodes. The builds `be3dec0a` and `345deb1d` ran in turn, on seeds 7403 to 7405. The near member's machine had up to half of its CPU withheld.
+
+| At the peak, ms | New | Old |
+|---|---|---|
+| Until the signer released a block | 142, 86, 122 | 150, 154, 135 |
+| Until half of the nodes answered | 210, 159, 198 | 250, 251, 223 |
+| The wait for the block's bytes after its header | 2, 4, 4 | 32, 35, 28 |
+| Tip lag, p99 | **6,842**, 289, **1,290** | 405, 523, 456 |
+
+Neither build's commits queued. In the new one's first run, the near member's save took 60 to 80 ms of a commit's 140 to 185. The tail was that member's node, waiting for its root.
+
+### On 251 machines
+
+One run of each on the same machines, the new build (`9d5ead73`) first, with seed 7406 ([its report](../results/reports/251-peak-timed-after.json)). These were worse machines than before: 16% of the CPU was withheld on average, and a third at the first leader.
+
+| 13 to 31 s, ms | New | Old |
+|---|---|---|
+| **Tip lag: typical; slowest 1%** | **about 1,000; 3,634** | **about 1,180; 1,686** |
+| **The limit: typical; slowest 1%** | **57; 135** | the same |
+| *When half, 90% and the last of the nodes* | | |
+| The signer had released the block | 841 | 787 |
+| had its header | 900, 947, 1,094 | 856, 888, 969 |
+| had all of it | 975, 1,042, 2,354 | 1,160, 1,283, 1,675 |
+| had saved it | 991, 1,069, 2,558 | 1,174, 1,297, 1,768 |
+| answered at it | 1,006, 1,106, 5,891 | 1,176, 1,303, 1,928 |
+| *The mean of the first 90%; of the slowest 1%* | | |
+| waiting for the signer | **804**; 828 | **807**; 1,094 |
+| for the header's flight | 58; 133 | 60; 88 |
+| for the rest of the block | 106; **1,258** | 313; 546 |
+| for the save | 15; 151 | 12; 85 |
+| for the root, and the query | 16; **2,683** | 3; 67 |
+| meanwhile computing | 1,193; 6,931 | 1,211; 2,158 |
+| queued for a core | 435; 12,214 | 422; 2,243 |
+| in fsync | 388; 6,024 | 363; 1,630 |
+| its downlink busy; its uplink | 143, 183; 486, 429 | 161, 207; 253, 154 |
+| its machine's CPU: busy; withheld | 37%, 14%; 62%, 42% | 37%, 16%; 53%, 33% |
+| *The whole run* | | |
+| Tip lag: p50; p99 | 343; **6,243** | 726; 1,843 |
+| Missing pairs; nodes not live at the end | **492; 2** | 0; 0 |
+
+No promise was broken. **The typical pair gained, and the tail lost.** Under the second leader, whose machine was calm, half of the nodes answered after 227 ms, of which the signer took 146.
+
+What stands in the way, in order:
+
+1. **A starved leader keeps the lead.** Its copies waited 500 to 660 ms to be sent to the members, who then answered in 70 to 290. It signed seven blocks a second. The lead returns to the nearest member, and does not leave a slow one.
+   With 124 peers to feed its machine had that queue, and with ten it had none. Whether it lacked CPU or lost packets is not known.
+2. **A starved node waited two to three times as long for its roots as before:** 10.6 s against 3.3 on one machine, and 6.6 against 2.7 on another. Both had about 60% of their CPU withheld.
+3. **One region's eight nodes left the relay** after the failover, and fetched by hash 3 to 10 s late until the peak ended. Their own machines were calm.
