@@ -173,6 +173,12 @@ func (c *checkpointer) storeTree(root *node, pin *pin, saver *treeSaver) (encode
 	return encoded
 }
 
+// await returns once the checkpoint that is under way has ended.
+func (c *checkpointer) await() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+}
+
 // awaitTree returns once no checkpoint holds a tree.
 func (c *checkpointer) awaitTree() {
 	c.storing.Lock()

@@ -330,10 +330,10 @@ func (l *log) write(data []byte) {
 }
 
 // catchUp has the system write what has gathered in some logs, a little at a time and between blocks. Without this
-// a checkpoint would sync a great deal at once, and hold up the blocks.
+// a checkpoint would sync a great deal at once, and hold up the blocks. In a hurry the syncs do it, side by side.
 func (d *disk) catchUp(kinds ...int) {
 	for _, kind := range kinds {
-		for d.logs[kind].writeBackSome(d.precedence.yield()) {
+		for !d.precedence.isHurried() && d.logs[kind].writeBackSome(d.precedence.yield()) {
 		}
 	}
 }

@@ -21,6 +21,7 @@ type precedence struct {
 	applying     bool
 	began, ended time.Time     // the turn of the blocks, and the last of them
 	hurrying     int           // callers who are waiting for upkeep
+	pressed      bool          // blocks will soon have to
 	changed      chan struct{} // is closed when a wait may be over
 }
 
@@ -52,12 +53,27 @@ func (p *precedence) hurry() (done func()) {
 	return func() { p.change(func() { p.hurrying-- }) }
 }
 
+// press does so from one block to the next, if they would otherwise soon be waiting.
+func (p *precedence) press(pressed bool) { p.change(func() { p.pressed = pressed }) }
+
+func (p *precedence) isHurried() bool {
+	if p == nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.urgent()
+}
+
+// urgent is called with the lock.
+func (p *precedence) urgent() bool { return p.hurrying > 0 || p.pressed }
+
 // yield returns once no block is being applied, or blocks have had their turn. It must not be called amid one.
 // It reports whether the next may come at any moment, and should find the disk free.
 func (p *precedence) yield() (expected bool) {
 	for p != nil {
 		p.mu.Lock()
-		applying, hurried, changed := p.applying, p.hurrying > 0, p.changed
+		applying, hurried, changed := p.applying, p.urgent(), p.changed
 		left, gap := longestTurn-time.Since(p.began), time.Since(p.ended)
 		p.mu.Unlock()
 		switch {

@@ -108,21 +108,30 @@ func (u *upkeep) stop() {
 	u.running.Wait()
 }
 
+// Blocks wait once mostOverdue checkpoints' worth of work is not durable. From pressingOverdue upkeep no longer
+// yields to them or paces its writes, which leaves a slow disk time for the syncs.
+const pressingOverdue, mostOverdue = 2, 3
+
 // holdBack makes the writer wait if the sweep or checkpoints have fallen behind, or if there is no room to copy
 // more of the tree that one holds, as there never is for a window.
 func (u *upkeep) holdBack(window bool) error {
-	w := u.store.writer
+	w, c := u.store.writer, u.store.checkpointer
 	if !u.inline && (window || w.late(w.tip()) > 0) { // a step from before a window would keep all the old files
 		w.awaitSweep()
 	}
-	if overdue := u.store.checkpointer.overdue(); overdue >= 3 || overdue >= 1 && window {
+	overdue := c.overdue()
+	if w.precedence.press(overdue >= pressingOverdue); overdue >= mostOverdue && !window {
+		c.await() // the one that is under way may be enough
+		overdue = c.overdue()
+	}
+	if overdue >= mostOverdue || overdue >= 1 && window {
 		if err := u.store.Flush(); err != nil {
 			return err
 		}
 	}
 	if w.heap.liveBytes.Load() > w.budget.versionBytes() {
 		done := w.precedence.hurry()
-		u.store.checkpointer.awaitTree()
+		c.awaitTree()
 		done()
 	}
 	return nil
