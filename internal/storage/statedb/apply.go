@@ -119,7 +119,7 @@ func partsOf(diff *chain.Diff, writes int) (parts [][]byte) {
 // applyBlock applies a block above finality.
 func (w *writer) applyBlock(v *version, b *Block, seal sealer) (_ *version, err error) {
 	d, ok := w.finishSpeculation(v, b.Diff)
-	if !ok || seal == nil && d.next.root.hash != b.Root {
+	if ok = ok && (seal != nil || d.next.root.hash == b.Root); !ok {
 		d = draft{next: v}
 		for _, part := range partsOf(b.Diff, w.budget.passWrites()) {
 			if d, err = w.write(d, part); err != nil {
@@ -134,6 +134,7 @@ func (w *writer) applyBlock(v *version, b *Block, seal sealer) (_ *version, err 
 	if err != nil {
 		return nil, err
 	}
+	w.sweptDraft = w.sweptDraft && !ok
 	return next, nil
 }
 

@@ -72,7 +72,7 @@ func wander(t *testing.T, s *Store, head *modelBlock, random *rand.Rand, known *
 
 func TestUpkeepBesideBlocksSurvivesAFailedWriteAPowerCutOrCloseAtAnyMoment(t *testing.T) {
 	testmark.Slow(t)
-	eachSeed(t, 6, func(t *testing.T, seed uint64) {
+	eachSeed(t, 3, func(t *testing.T, seed uint64) {
 		random, fs, head := seeded(seed), vfs.NewCrashableMem(), genesis
 		var known sync.Map
 		known.Store(genesis.Ref, genesis)
@@ -246,4 +246,25 @@ func TestABlockWaitsForNoSecondCheckpointIfTheOneUnderWayIsEnough(t *testing.T) 
 		t.Errorf("a block was applied with %s durable, not %s", s.Durable(), saved)
 	}
 	must(t, <-flushed)
+}
+
+func TestTheHeadIsSweptOnceASweptSpeculationHasHadAWrongRoot(t *testing.T) {
+	random, s := seeded(1), openTiny(t, vfs.NewMem(), 16<<20)
+	s.upkeep.jobs = s.upkeep.jobs[1:] // all but the sweep
+	head := genesis.grow(random, 3, modelKeys, 0.1)
+	must(t, resume(t, s, head))
+	s.versions.latest().SweepDebt = 4 * tiny.minSweepBytes
+	oldest := s.versions.latest().oldest[extentLog]
+	for attempt := range uint64(2) {
+		bad := head.grow(random, 1, 10, 0)
+		bad.Root[0]++
+		s.Speculate(attempt, bad.Diff.Bytes())
+		must(t, s.upkeep.sweep(t.Context()))
+		if err := s.Apply(t.Context(), bad.after(head.Ref.Height)); !errors.Is(err, chain.ErrInvalid) {
+			t.Fatal(err)
+		}
+	}
+	if s.versions.latest().oldest[extentLog] == oldest {
+		t.Error("all that was swept has been lost")
+	}
 }

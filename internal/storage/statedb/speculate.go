@@ -66,7 +66,6 @@ func (w *writer) finishSpeculation(v *version, diff *chain.Diff) (_ draft, ok bo
 	if unmet > 0 {
 		return draft{}, false
 	}
-	w.sweptDraft = false
 	d, err := w.write(sp.draft, rest)
 	return d, err == nil
 }
