@@ -84,6 +84,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [trial-of-joining.md](trial-of-joining.md) | What a tester found in the page log and in joins under power cuts, and how long an aged tree takes to open |
 | [trial-of-signers.md](trial-of-signers.md) | What a tester found in settling, overruling, restoring and upgrading, and whether the signers' changed tests are as strict |
 | [trial-of-state.md](trial-of-state.md) | What a tester found in patches at the head and in the replacement of a state, and what held |
+| [trial-of-state-upkeep.md](trial-of-state-upkeep.md) | What a tester found in upkeep beside blocks, runs and the rested sweep, and what held |
 | [trial-of-subscribers.md](trial-of-subscribers.md) | What a tester found in undos and in queries that wait for the disk, and why queries are slow after a restart |
 | [trial-of-memory-and-the-record.md](trial-of-memory-and-the-record.md) | What a tester found when real nodes share memory with a growing neighbour, and when the head record is cut or harmed |
 | [trial-of-the-rules-record.md](trial-of-the-rules-record.md) | What a tester found with rival records, retired keys and revocations under load, and what held |

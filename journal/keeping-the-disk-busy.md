@@ -51,7 +51,7 @@ A page is rewritten again under the lock if a reorg took some of its leaves away
 assume that a block's tables lie after those of the block before, and a table that was logged ahead could have been deleted while it was needed.
 
 **Bursts.** Reading values ahead, merging history and checkpoints all grow with the state. I had meant to give each a share of every block. One rule does instead: each asks before every megabyte, and waits
-while a block is being applied. After 200 ms without a gap they share the disk, or a backlog would starve them. A caller of `Flush` or `Close` ends the waiting.
+while a block is being applied. After 200 ms without a gap they share the disk, or a backlog would starve them. A caller of `Flush` or `Close` ends the waiting, and so does [a late checkpoint](bugs/B3740-blocks-waited-for-paced-checkpoints.md).
 
 **The depth of reads** is the number of workers, each with one batch of about 60. It rises while a batch takes under 1.5 ms, or less than its hashing, and falls while it takes over 3. It settled at 3.7 here.
 

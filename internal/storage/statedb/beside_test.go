@@ -73,7 +73,7 @@ func wander(t *testing.T, s *Store, head *modelBlock, random *rand.Rand, known *
 func TestUpkeepBesideBlocksSurvivesAFailedWriteAPowerCutOrCloseAtAnyMoment(t *testing.T) {
 	testmark.Slow(t)
 	eachSeed(t, 3, func(t *testing.T, seed uint64) {
-		random, fs, head := seeded(seed), vfs.NewCrashableMem(), genesis
+		random, fs := seeded(seed), vfs.NewCrashableMem()
 		var known sync.Map
 		known.Store(genesis.Ref, genesis)
 		for range 5 {
@@ -99,7 +99,7 @@ func TestUpkeepBesideBlocksSurvivesAFailedWriteAPowerCutOrCloseAtAnyMoment(t *te
 			if !ok {
 				t.Fatalf("%s was never the head", s.Head())
 			}
-			head = found.(*modelBlock)
+			head := found.(*modelBlock)
 			must(t, errors.Join(s.Damage(), s.Scrub(t.Context()), compare(t, s, head), compare(t, s, head.at(s.Oldest()))))
 
 			opened.Store(s)

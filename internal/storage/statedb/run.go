@@ -52,7 +52,7 @@ func (w *writer) applyInLanes(v *version, blocks []Block, seal sealer) (last *ve
 		return nil, nil
 	}
 	defer w.precedence.take()()
-	w.collect(true, v.root)
+	w.collect(w.cores > 1, v.root) // on one core the run would end first, and reuse nothing
 	before, edits, steps := w.ends(), make([][]edit, len(blocks)), make([]laneStep, len(blocks)<<depth)
 	w.workers.each(len(blocks), func(own *worker, i int) {
 		edits[i] = own.alone().prepare(sourcesOf(blocks[i:i+1]), nil)
