@@ -131,6 +131,29 @@ func TestABlockIsNotPublishedAgainIfASegmentOfADescendantHasCome(t *testing.T) {
 	}
 }
 
+func TestASuccessorThatHasJustRestartedDoesNotPublishTheBlocksThatItFetched(t *testing.T) {
+	w := newWorld(t)
+	n := w.newNode()
+	roots := n.suppliers(8, flight)
+	w.run(interval)
+	fetched := []*block{w.sign(large), w.signEncrypted(large), w.sign(large)}
+	for _, b := range fetched {
+		n.save(b.Header)
+	}
+	n.stranger().supply(w.sign(large, large).segments[0], 0, segment.Needed)
+	w.run(5 * flight)
+	forget(roots...)
+	for _, b := range fetched {
+		for _, s := range w.encrypted(b.Block).segments {
+			n.PublishSegment(s)
+		}
+	}
+	w.run(5 * flight)
+	if dealt := len(heardOf[*wire.Chunk](roots...)); dealt > 0 {
+		t.Errorf("%d chunks were dealt", dealt)
+	}
+}
+
 func TestAStandbyFinishesASegmentThatWasHalfSentOfABlockThatItHolds(t *testing.T) {
 	for _, encrypt := range []bool{false, true} {
 		w := newWorld(t)
@@ -168,5 +191,38 @@ func TestAFormerLeadersNodeSubscribesAgainThoughItsSignerHandsItEveryBlock(t *te
 		if stripes := n.Status().Subscribed; n.Publishing() != leads || (stripes == 0) != leads {
 			t.Errorf("leads: %v; publishing: %v, with %d stripes", leads, n.Publishing(), stripes)
 		}
+	}
+}
+
+func TestSegmentsWhoseHeadersNeverComeAreForgottenAndHoldUpNoRival(t *testing.T) {
+	w := newWorld(t)
+	n := w.newNode()
+	honest, liar := n.suppliers(8, flight), n.stranger()
+	w.run(interval)
+	fork := w.tip
+	var orphans []*block
+	for i := range 8 {
+		orphans = append(orphans, w.signEncrypted(large, large))
+		liar.supply(orphans[i].segments[0], 0, 1+i%2*segment.Needed)
+	}
+	w.run(5 * flight)
+	w.tip = fork
+	rival := w.signEncrypted(large)
+	honest[0].supply(rival.segments[0], 0, segment.Needed)
+	honest[0].announce(rival)
+	if w.run(5 * flight); !n.has(rival) {
+		t.Error("the committed block has not come")
+	}
+
+	w.run(5 * time.Minute)
+	child := n.chosen()
+	child.subscribe(segment.Only(0))
+	forget(honest...)
+	for _, b := range orphans {
+		liar.supply(b.segments[0], 0, segment.Needed)
+	}
+	w.run(time.Second)
+	if passed, pulls := len(heardOf[*wire.Chunk](child)), len(heardOf[*wire.Pull](honest...)); passed+pulls+n.lies() > 0 {
+		t.Errorf("their replay caused %d chunks and %d pulls, and %d peers were blamed", passed, pulls, n.lies())
 	}
 }

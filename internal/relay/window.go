@@ -466,25 +466,35 @@ func (w *window) holdWhole(pt *part, whole *segment.Segment) {
 	w.advance(pt.attempt)
 }
 
-// hasLeft reports that all of a block has left its publisher. It has if it has come here
-// whole, or if any segment of a descendant has, since each stripe leaves in order.
-func (w *window) hasLeft(block chain.Ref) bool {
+// hasLeft reports that all of a segment's block has left its publisher. It has if it has come here whole,
+// or if any segment of a descendant has, since each stripe leaves in order. The block itself may have been fetched.
+func (w *window) hasLeft(m *segment.Manifest) bool {
 	left := make(map[chain.Ref]bool)
-	for _, a := range slices.Backward(w.attempts) {
+	for _, a := range w.attempts {
 		if a.isWhole() && !slices.ContainsFunc(a.parts, func(pt *part) bool { return pt.mended }) {
 			left[a.header.Ref()] = true
-		}
-		if slices.ContainsFunc(a.parts, (*part).hasCome) || (a.header != nil && left[a.header.Ref()]) {
+		} else if slices.ContainsFunc(a.parts, (*part).hasCome) {
 			left[a.parent] = true
 		}
 	}
-	return left[block]
+	for block := range left {
+		// Every ancestor has left too. The next that is listed takes over the walk.
+		for h := w.chain.Header(block); h != nil && h.Height > m.Parent.Height; h = w.chain.Header(h.ParentRef()) {
+			if h.ParentRef() == m.Parent && (m.Attempt == segment.RunOf(h).Attempt || m.Attempt == segment.EncryptedRun(h).Attempt) {
+				return true
+			}
+			if left[h.ParentRef()] {
+				break
+			}
+		}
+	}
+	return false
 }
 
 // publish sends a segment on its way, unless the relay has brought it here already, or its block has left another
 // publisher. So a new leader can hand over its predecessor's last blocks, and only what is lacking travels again.
 func (w *window) publish(s *segment.Segment) {
-	if a := cmp.Or(w.byID[s.Attempt], w.replacedBy(s.Manifest)); a != nil && a.header != nil && w.hasLeft(a.header.Ref()) {
+	if w.hasLeft(s.Manifest) {
 		return
 	}
 	pt := w.find(s.ID)

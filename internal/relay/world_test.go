@@ -172,7 +172,7 @@ type node struct {
 	link machine.Link
 	ends map[*machine.Peer]*end
 
-	headers    map[chain.Hash]bool
+	headers    map[chain.Hash]*chain.Header
 	blocks     map[chain.Hash]time.Time // when each was saved
 	best       *chain.Header
 	final      *chain.Header
@@ -201,7 +201,7 @@ type end struct {
 func (w *world) newNode() *node {
 	n := &node{
 		w: w, link: machine.Link{Up: 100e6 / 8, Down: 100e6 / 8}, ends: map[*machine.Peer]*end{},
-		headers: map[chain.Hash]bool{}, blocks: map[chain.Hash]time.Time{}, best: w.tip, final: keys.Genesis.Block().Header,
+		headers: map[chain.Hash]*chain.Header{}, blocks: map[chain.Hash]time.Time{}, best: w.tip, final: keys.Genesis.Block().Header,
 	}
 	config := relay.Config{Genesis: keys.Genesis, Announced: func(*machine.Peer, *chain.Header) {}}
 	n.Relay = relay.New(n, n, n, slog.New(slog.DiscardHandler), config)
@@ -339,6 +339,8 @@ func (n *node) Certificate() *chain.Certificate { return n.certificate }
 
 func (n *node) Finalized() *chain.Header { return n.final }
 
+func (n *node) Header(block chain.Ref) *chain.Header { return n.headers[block.Hash] }
+
 func (n *node) Holds(block chain.Ref) bool { return !n.blocks[block.Hash].IsZero() }
 
 func (n *node) Needs(h *chain.Header) (body, diff bool) {
@@ -351,8 +353,8 @@ func (n *node) OfferHeaders(headers ...*chain.Header) (fresh int) {
 		if keys.Genesis.VerifyHeader(h) != nil {
 			n.w.Errorf("the chain was given a forged header for block %s", h.Ref())
 		}
-		if !n.headers[h.Hash()] {
-			n.headers[h.Hash()] = true
+		if n.headers[h.Hash()] == nil {
+			n.headers[h.Hash()] = h
 			fresh++
 		}
 		if h.Beats(n.best) && !n.unlinked {
