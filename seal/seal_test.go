@@ -114,3 +114,14 @@ func TestTheHashOfAnEncryptedBlockCannotBeWorkedOutFromAGuessAndItsSegments(t *t
 		t.Errorf("one draft made the blocks %s and %s; the salt is %d, and the segments' attempt %d", h.Ref(), two.Header.Ref(), h.Attempt, one.Segments[0].Attempt)
 	}
 }
+
+func TestAnUncodedBlockHasNoSegmentsAndNamesNone(t *testing.T) {
+	d := draft()
+	d.Uncoded = true
+	for _, d.Encrypted = range []bool{false, true} {
+		sealed, err := seal.Sequencer{Key: network.SequencerKey}.Seal(d)
+		if err != nil || len(sealed.Segments) > 0 || segment.RunOf(sealed.Header) != (segment.Run{}) {
+			t.Errorf("encrypted: %v; it made %+v: %v", d.Encrypted, sealed, err)
+		}
+	}
+}

@@ -779,6 +779,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3701](B3701-upgrade-order-strands-old-nodes.md) | Upgrading a group first, as the docs said, put nodes of 28fb20fa seconds behind | fixed |
 | [B3702](B3702-header-out-of-turn-loses-segments.md) | One header out of turn made a leader submit all later blocks twice | fixed |
 | [B3703](B3703-uncoded-block-has-no-salt.md) | A child's segments could confirm a guess at an uncoded block that never commits | fixed |
+| [B3704](B3704-restarted-successor-sends-all-again.md) | A successor that had just restarted sent again every recent block that it had fetched | fixed |
 | [B3720](B3720-record-voids-its-own-certificate.md) | A forced record could void the block that its own certificate made final | fixed |
 | [B3721](B3721-record-voids-a-certified-block.md) | A forced record could void a final block, if the leader's node was behind | fixed |
 | [B3722](B3722-late-record-voids-confirmed-blocks.md) | A late record could void confirmed blocks without force | fixed |
