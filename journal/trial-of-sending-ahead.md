@@ -59,3 +59,4 @@ The simulator gave 1.1 to 1.5 s for the first row on six seeds, so it does not s
 
 All of `lab/steady` ended as marked before these fixes, and world 20159 kept its promise. After the first four it ran again, but for the crowded site's further draws, and CI's 360 random scenarios broke no promise. After the last, only the three tests of failovers ran.
 Of the attacks, 28 ran at 80 nodes and 15 blocks, and broke no promise. Three were then too short for a limit. `starve` and `modest-leech` missed theirs at that size, as they do at `345deb1d`: the second with a p99 of 795 ms against 682 then.
+**`fast-day` missed one of its eight limits** on seed 81, before the last fix: p99 just after the failover was 747 ms, against 700. It was not traced, nor run on an earlier commit.
