@@ -83,6 +83,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [trial-of-health.md](trial-of-health.md) | What a tester found in readiness, staleness, rotations and mistaken genesis files, and what held |
 | [trial-of-joining.md](trial-of-joining.md) | What a tester found in the page log and in joins under power cuts, and how long an aged tree takes to open |
 | [trial-of-signers.md](trial-of-signers.md) | What a tester found in settling, overruling, restoring and upgrading, and whether the signers' changed tests are as strict |
+| [trial-of-the-signers-records.md](trial-of-the-signers-records.md) | What a tester found in changes of key amid faults, in the lone signer and in the return of the lead |
 | [trial-of-state.md](trial-of-state.md) | What a tester found in patches at the head and in the replacement of a state, and what held |
 | [trial-of-state-upkeep.md](trial-of-state-upkeep.md) | What a tester found in upkeep beside blocks, runs and the rested sweep, and what held |
 | [trial-of-subscribers.md](trial-of-subscribers.md) | What a tester found in undos and in queries that wait for the disk, and why queries are slow after a restart |
