@@ -10,6 +10,7 @@ It covers [recorded keys](recorded-keys.md), [one signer](one-signer.md), [the n
 | [B3720](bugs/B3720-record-voids-its-own-certificate.md), [B3721](bugs/B3721-record-voids-a-certified-block.md) | A forced record could void a certified block |
 | [B3722](bugs/B3722-late-record-voids-confirmed-blocks.md) | A late record could void confirmed blocks without force |
 | [B3725](bugs/B3725-released-group-waits-for-a-format.md) | After a record, a release on empty disks left the chain stopped |
+| [B3726](bugs/B3726-release-misses-a-member.md) | A release could report success, and leave the group waiting |
 | [B3723](bugs/B3723-choice-of-leader-is-lost.md), [B3724](bugs/B3724-lead-goes-to-unfit-near-members.md) | The lead's return forgot an operator's choice, and its own pauses |
 
 These were seen by reading, and left:
@@ -29,13 +30,16 @@ The judge lets a block follow the parent of the first void one, once such a reco
 | Three, with 60 ms added to each fsync of a signer (3724) | 169 | 3 | the same |
 | Three, with restores, emptied disks and releases (3723) | 143; then 498 | 3; then 8 | B3725; clean after its fix |
 | Three, with moves, replacements and lost unwinds (3725) | 898 | 9 | nothing lost, no rival |
+| Five, with blocks of about 200 kB, from height 9,000,000 (3726) | 861 | 9 | the same |
 
-The first two ran before any fix.
+The first two ran before any fix, and the last after all but B3726's, as did the 16 jobs of the group, which passed.
 
 - A lone signer and a group of three, of `28fb20fa` and of `345deb1d`, were killed under load. This version carried on from their directories, and kept their node's last block.
 - On a fake clock, both kinds of signer went through random records, unwinds, settlements and restarts, with 20 seeds. They built on the expected block each time.
 - The outside check's two programs of `28fb20fa` compile unchanged, as does its embedding example. Its example sequencer lacks only `AllowRivals`. The new methods of `Node` break only a type that does not embed the client or the interface, and the changelog says what to do.
 - The tests of the Ethereum example and of `engineapi` pass.
+- The race detector found nothing in the quick and slow tests. One run of the slow ones ran out of time on the starved machine, and the five that were left then passed.
+  In another, `TestALeaderWhoseHandoverIsStuckStops` failed amid 29 elections in 90 s. Probably no leader lasted long enough to stop; that was not confirmed, and the test is unchanged.
 
 ## The changed tests
 

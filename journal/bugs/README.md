@@ -786,6 +786,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3723](B3723-choice-of-leader-is-lost.md) | An operator's choice of a leader was lost with the member that had handed over | fixed |
 | [B3724](B3724-lead-goes-to-unfit-near-members.md) | The lead went too often to a member that only seemed to be the best | fixed |
 | [B3725](B3725-released-group-waits-for-a-format.md) | A group that was released on empty disks signed nothing, if its chain had a rules record | fixed |
+| [B3726](B3726-release-misses-a-member.md) | A release could report success without having reached a majority | fixed |
 | [B3740](B3740-blocks-waited-for-paced-checkpoints.md) | On a slow disk, blocks waited for checkpoints that had given way to them | fixed |
 | [B3741](B3741-sweep-lost-with-invalid-blocks.md) | The sweep's work was lost with every streamed block that had a wrong root | fixed |
 

@@ -35,6 +35,8 @@ func (g *Group) release(ctx context.Context) error {
 	waiting := slices.DeleteFunc(members.answering(heard), func(s seat) bool { return heard.of(s).caughtUp() && !amended })
 	if len(waiting) == 0 {
 		return errors.New("no member that answers is waiting")
+	} else if err := members.checkAnswering(heard); err != nil { // one that has missed this survey would not be released
+		return err
 	}
 	_, err := g.askAll(ctx, waiting, request{Op: opTrust})
 	return err

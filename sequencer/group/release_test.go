@@ -2,8 +2,11 @@ package group
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -188,4 +191,29 @@ func TestTwoOfThreeAreReleasedIfALostMembersReplacementIsLostToo(t *testing.T) {
 	c.commit(1)
 	c.restartOn(lost, vfs.NewCrashableMem())
 	c.settle()
+}
+
+func TestAReleaseSucceedsOnlyIfItHasReachedAMajority(t *testing.T) {
+	testmark.Slow(t)
+	for trial := range 12 {
+		t.Run(fmt.Sprint(trial), func(t *testing.T) {
+			c := runningCluster(t, 3)
+			c.kill(c.machines...)
+			at, other := c.machines[1], c.machines[2]
+			var released atomic.Bool
+			at.cfg.wrap = func(_ Member, conn net.Conn) net.Conn {
+				if g := at.group(); g != nil && g.raft.CurrentTerm() > termGap && !released.Load() && rand.N(2) == 0 {
+					conn.Close()
+				}
+				return conn
+			}
+			c.restartOn(at, vfs.NewCrashableMem())
+			c.restartOn(other, vfs.NewCrashableMem())
+			c.release(at)
+			released.Store(true)
+			if _, known := other.group().recovery.bound(); !known {
+				t.Error("the other member still waits")
+			}
+		})
+	}
 }
