@@ -22,7 +22,7 @@ It looked for a wrong root, value, proof, undo or verdict, for lost work that wa
 | `storm.py --harms 4` (seed 37402) | nothing broken |
 | `TestBugSupersededAttemptsDoNotFillTheDisk`, on two cores shared with other tests | 139 MB at most, of 250 |
 
-The storms ran before the fix for B3741, and the first and third also before that for B3740.
+Those storms ran before some or all of the fixes. After the last, `store_storm.py` for 110 s (seed 37404) and `storm.py --harms 4` (37405) found nothing either.
 
 ## The developer's changes to tests
 

@@ -17,7 +17,7 @@ These are single runs of real code on a busy machine, with a full block every 10
 | The store alone, blocks in five parts | 31; 99 | 1,034; 1,422 | 47; 228 |
 | The same with 400 MiB of memory, not 128 | 29; 72 | not run | 58; 348 |
 
-A run with the bug on the real disk reached 8,269 ms. The node's worst lag is now that of its saves. The store alone is still slower at worst than it was, when blocks come in parts.
+A run with the bug on the real disk reached 8,269 ms. A second run with the fix gave 402 and 1,085. The node's worst lag is now that of its saves. The store alone is still slower at worst than it was, when blocks come in parts.
 
 ## Cause
 
