@@ -179,7 +179,14 @@ func TestKeysChangeByTheRunbookWhileEveryNodeRuns(t *testing.T) {
 		process := launch(t, p.args(append(flags, "--bootstrap", k.Bootstrap[0])...)...)
 		tip := k.tip(t)
 		awaitStatus(t, p.Client, what, func(s api.Status) bool { return liveAt(tip)(s) && s.Rules == k.records })
-		k.tessel("get", "--rpc", p.rpc, "--genesis", k.Genesis, "--max-age", "0", "--block", "finalized", string(k.confirmed[0]))
+		await(t, "a proof from "+what, func() bool {
+			out, err := exec.Command(program, "get", "--rpc", p.rpc, "--genesis", k.Genesis, "--max-age", "0", "--block", "finalized", string(k.confirmed[0])).CombinedOutput()
+			// A starved node may be live below its newest certificate.
+			if err != nil && !(strings.Contains(string(out), "to the certificate for block") && strings.Contains(string(out), "not yet here")) {
+				t.Fatalf("%s proves nothing: %v\n%s", what, err, out)
+			}
+			return err == nil
+		})
 		process.stop(syscall.SIGTERM)
 		k.tessel("db", "check", "--genesis", p.genesis, "--datadir", p.datadir)
 	}
