@@ -40,6 +40,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1325](bugs/B1325-real-costs.md) | A node with a slow disk and a thin link, or with a very slow disk, catches up late. | partly open | 5: P41, P42 |
 | [B1501](bugs/B1501-thin-publisher-answers-nobody.md) | Behind a publisher with about 500 kbit/s up, about one new network in twelve has nodes that are up to 18 s behind. | partly open | 5: P41 |
 | [B1880](bugs/B1880-full-block-outlasts-its-chunks.md) | A block or a run that takes over 20 s to leave a thin publisher, or over 8 s without UDP, can keep all nodes behind for a minute or two. | partly open | 5: P42 |
+| [B3760](bugs/B3760-region-taken-for-a-site.md) | If the paths into a region were briefly slow, and the sequencer moves soon afterwards under a heavy load, all nodes of that region can be 10 s behind and refuse queries. They recover by themselves. | open | 5: P42 |
 
 **These pass a bound, refuse without need, or break a lesser promise.**
 
@@ -68,6 +69,7 @@ Those that could have lost data or answered wrongly [have been tried](fates.md#s
 - In one catch-up amid a stall of 1.8 million blocks, a node of 32 MiB slowed from 4,200 blocks a second to 400.
 - Go's race detector can crash under `synctest` ([B1623](bugs/B1623-race-detector-crashes.md)). Only the tests that use `testmark.OnFakeClock` guard against that.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Two dials that cross are the likely cause, but it did not show in 92 more runs.
+- On 251 real machines, a region that had [stalled after a failover](bugs/B3760-region-taken-for-a-site.md) went on fetching, 3 s behind, until the peak ended. In the simulator it returns to the relay within seconds. Another region's lag of 1.3 s in that run has not been traced.
 - Seen only in simulation, with no test yet: liars undo much of what [B766](bugs/B766-tiers-before-age.md) to B769 gained in runs of large blocks, and nearby drippers keep a node without UDP 3 to 12 s behind.
 - One real run of three of [B561](bugs/B561-long-list-that-fails-otherwise.md)'s case still had no event after 90 s. In 36 more runs, on another rig, the event always came within 30 s.
 - The herd of 80 real nodes on shaped links was run once, short of processors, and 18 reached the tip only after the chain had stopped (`d759740e:results/promises.md`). That has no test.

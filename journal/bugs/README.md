@@ -789,5 +789,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3726](B3726-release-misses-a-member.md) | A release could report success without having reached a majority | fixed |
 | [B3740](B3740-blocks-waited-for-paced-checkpoints.md) | On a slow disk, blocks waited for checkpoints that had given way to them | fixed |
 | [B3741](B3741-sweep-lost-with-invalid-blocks.md) | The sweep's work was lost with every streamed block that had a wrong root | fixed |
+| [B3760](B3760-region-taken-for-a-site.md) | A region that once saw a queue stalls when the sequencer moves | open |
 
 <!-- end of generated text -->
