@@ -302,3 +302,29 @@ func TestALargeStateDoesNotIdleAfterASampleOfThePaceThatChangedNothing(t *testin
 		t.Errorf("it had its first chunk %v after the last block", k.now.Sub(began))
 	}
 }
+
+func TestBugADownloadWithNoRoomForAnotherIsFetchedAgainIfABlockIsAMinuteLate(t *testing.T) {
+	testmark.KnownBug(t, "B3771")
+	w := newWorld()
+	tip := w.grow(w.genesis, 40, everyTwoSeconds)
+	from := source(t, w, tip)
+	n := start(t, w, stages.Config{Checkpoint: tip.at(10).ref()})
+	n.size, n.firstBlock, n.free = largeStateBytes, 35, func() int64 { return 1 << 10 }
+	n.certify(tip.at(20))
+	n.serveChunk(from)
+	n.serveChunk(from)
+	n.certify(tip)
+	n.serveChunk(from)
+	had, began := n.Status().SnapshotShare, n.now
+	for ; n.now.Sub(began) < time.Minute; n.serve() {
+		if _, missing := n.MissingState(); len(missing) > 0 && missing[0].Len == 0 && n.Status().SnapshotShare == had {
+			n.OfferChunk(tip.ref(), wholeChunk(tip), func(error) {}) // its sample
+		} else if n.Status().SnapshotShare == 0 {
+			n.serveChunk(from)
+		}
+	}
+	n.firstBlock = 0
+	if n.serve(); n.Status().SnapshotShare < had {
+		t.Errorf("it had saved %v of the state, and has %v now that the blocks have come", had, n.Status().SnapshotShare)
+	}
+}

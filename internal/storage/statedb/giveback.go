@@ -32,7 +32,7 @@ func (w *writer) giveBack() error {
 	}
 	err := w.rehouse(func(head *version) (*version, error) {
 		p := w.newPass(head, head.Block.Height, nil)
-		p.keepSplits = true
+		p.keepSplits, p.keepRedo = true, true
 		return w.conclude(head, p, head.root, 0)
 	})
 	if err != nil || w.heap.liveBytes.Load() > w.budget.bytes() {
