@@ -54,7 +54,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1760](bugs/B1760-siege-passes-the-memory-bound.md) | With the least `--memory`, on many starved cores, hostile peers and callers together can take a node a few MiB past its bound. | partly open | P50 |
 | [B1769](bugs/B1769-no-state-at-height-0.md) | A chain cannot begin with a state at height 0, or above height 2^52. Such a genesis is refused with the reason, so begin at height 1. | open | The contract's "any height" |
 | [B3245](bugs/B3245-cut-copy-of-the-manifest.md) | If a state's newest `.pages` or `.mirror` file loses only its last few kilobytes, no log says so. They hold a spare copy of the manifest, of which three others remain, and the next checkpoint writes it again. | open | 2: P13 |
-| [B3771](bugs/B3771-download-dropped-for-a-late-block.md) | A new node that has no room for two states downloads the state again if its peers deliver a later state, but for 30 s not the next block that its parts need. Give it room for two, or a peer with a long history. | open | 2: P10 |
 
 <!-- end of generated text -->
 

@@ -303,8 +303,7 @@ func TestALargeStateDoesNotIdleAfterASampleOfThePaceThatChangedNothing(t *testin
 	}
 }
 
-func TestBugADownloadWithNoRoomForAnotherIsFetchedAgainIfABlockIsAMinuteLate(t *testing.T) {
-	testmark.KnownBug(t, "B3771")
+func TestADownloadWithNoRoomForAnotherOutwaitsABlockThatIsAMinuteLate(t *testing.T) {
 	w := newWorld()
 	tip := w.grow(w.genesis, 40, everyTwoSeconds)
 	from := source(t, w, tip)

@@ -137,7 +137,9 @@ type State interface {
 	FetchBeside() error
 	// KeepAside is FetchBeside, unless the state is empty or is itself being imported.
 	KeepAside() error
-	// KeepDownload is FetchBeside for an unfinished download, if no state is kept and the disk has ample room. Otherwise it does nothing.
+	// CanKeepDownload reports that no state is kept, and that the disk has ample room for another beside the unfinished download.
+	CanKeepDownload() bool
+	// KeepDownload is FetchBeside if CanKeepDownload. Otherwise it does nothing.
 	KeepDownload() error
 	// Kept names, without waiting, the block of the old state, if a replacement is in use. The
 	// hash is zero for a state that is incomplete or unread, and the height too if it is not known.

@@ -1,8 +1,6 @@
 # B3771. A new node without room for two states drops its download if a block is 30 s late
 
-**Open.** A new node that has no room for two states downloads the state again if its peers deliver a later state, but for 30 s not the next block that its parts need. Give it room for two, or a peer with a long history.
-
-Kind: lesser. Promise: 2: P10.
+**Fixed.** A download that a skip could not keep is given up only after a wait as long as it would take again at 100 Mbit/s, up to an hour.
 
 ## How it showed
 
@@ -17,8 +15,14 @@ Parts of a download are saved work, since at most 2 s of downloads may be unsave
 
 ## Fix
 
-None yet. A node cannot tell a late block from one that all have pruned, so it must give up in the end. Where the download would not be kept, it could first wait for about as long as that took.
+A node cannot tell a late block from one that all have pruned, so it must give up in the end. Before it does, it asks whether the download would be kept. If so it waits no longer, and otherwise it waits as `28fb20fa` did, without the doublings.
+So a new node without room for two states can still idle for up to an hour, if its block is really gone.
+
+## A sibling
+
+The same change had let peers' claims end the wait only for a download of up to 3 MiB. CI found that in `pruned-starts`, where a node with a larger one sat for over 45 s without a block that its only peer had pruned.
+Claims again count once the wait has lasted as long as the download would.
 
 ## Tests
 
-`stages.TestBugADownloadWithNoRoomForAnotherIsFetchedAgainIfABlockIsAMinuteLate`.
+`stages.TestADownloadWithNoRoomForAnotherOutwaitsABlockThatIsAMinuteLate`, and the case "little would be lost" of `TestASnapshotIsBegunAgainSoonOnceEveryPeerHasPrunedItsNextBlock`.

@@ -243,6 +243,9 @@ func (s *State) KeepAside() error { return nil }
 // KeepDownload does nothing either.
 func (s *State) KeepDownload() error { return nil }
 
+// CanKeepDownload implements storage.State.
+func (s *State) CanKeepDownload() bool { return false }
+
 // FetchBeside always fails.
 func (s *State) FetchBeside() error { return errNoSnapshots }
 

@@ -15,14 +15,14 @@ import (
 // restart takes it back to where it was. So do the blocks, if they come after all: see race.go. Otherwise
 // they become a gap in its history. pace.go has it skip too if its blocks do come, but the state would be quicker.
 //
-// No wait depends on the size of the state. A slow link is told from a missing block by a sample of the state, and
+// Only a download that a skip would lose is waited with for longer. A slow link is told from a missing block by a sample of the state, and
 // peers that cause skip after skip are held back by a rest. See journal/coming-back.md.
 
 const (
 	// skipTimeout is how long the next block is waited for, whatever peers claim to hold.
 	skipTimeout = 30 * time.Second
 	// seekTime into that wait, the next block's header is asked for before all others. The search
-	// for other peers has had a few rounds by then, so a small snapshot's wait may end if all say that they have pruned the block.
+	// for other peers has had a few rounds by then, so a snapshot's wait may end if all say that they have pruned the block.
 	seekTime = 10 * time.Second
 	// A snapshot that lacks more than nearBlocks must get leastBlocks of them in each wait.
 	nearBlocks  = 64
@@ -30,6 +30,8 @@ const (
 	// Peers prune whole stretches, so if a snapshot lacks only lateBlocks between others, those
 	// are more likely late. It waits twice as long.
 	lateBlocks = 4
+	// longestWait bounds that of a download which could not be kept.
+	longestWait = time.Hour
 	// A wait does not count if no peer was heard for outageTime, which is several polls of a quiet network.
 	outageTime = 15 * time.Second
 	// proofBytes of state, for the awaited block and each that has come meanwhile, show that the link has room
@@ -45,8 +47,10 @@ type skipTimer struct {
 	wait        time.Duration
 	overdue     bool // seekTime has passed
 	expired     bool
-	sampledFrom *uint64 // the same height when the sample began; nil unless one is being taken
-	hasRoom     bool    // for a second state, since the skip became due
+	sampledFrom *uint64       // the same height when the sample began; nil unless one is being taken
+	hasRoom     bool          // for a second state, since the skip became due
+	weighing    machine.Timer // nil until the download in hand is weighed
+	mayLeave    bool          // that download
 	heardAt     time.Time
 }
 
@@ -56,10 +60,14 @@ func (r *Recovery) stopSkipTimer() {
 	if k.timer != nil {
 		k.timer.Stop()
 	}
+	if k.weighing != nil {
+		k.weighing.Stop()
+	}
 	if k.sampledFrom != nil {
 		r.snapshot.EndSample()
 	}
 	k.timer, k.overdue, k.expired, k.sampledFrom, k.hasRoom = nil, false, false, nil, false
+	k.weighing, k.mayLeave = nil, false
 }
 
 // skipRest keeps peers from having a node fetch states without end. Two in a row are free. Before each
@@ -202,6 +210,8 @@ func (r *Recovery) WatchNextBlock() {
 		r.finality.SkipTo(target)
 	case r.head.HasState() && !k.hasRoom:
 		r.checkRoomToSkip()
+	case r.head.Importing() && !r.snapshot.Refilling() && !k.mayLeave:
+		r.weighDownload()
 	case r.needsPeers() && !r.snapshot.Refilling() && !(r.rested() && r.stateComes(target)):
 	default:
 		r.skipTo(target, "no peer has sent the next block, so the node will fetch the state at a later one")
@@ -218,10 +228,31 @@ func (r *Recovery) skipOnceIdle(target int, why string) {
 	}
 }
 
-// heedsClaims reports that the wait may end early on the peers' word. That is so only for a small snapshot that has no part of
+// heedsClaims reports that the wait may end early on the peers' word. That is so only for a snapshot that is soon fetched again, and has no part of
 // the node's own state. A node with a state would check fewer roots for it, so it always waits for the whole skipTimeout.
 func (r *Recovery) heedsClaims() bool {
-	return r.allHavePruned != nil && r.skipTarget() == 0 && r.head.Importing() && r.isSmall() && r.history.CheckedHeight() < r.snapshot.Floor()
+	return r.allHavePruned != nil && r.skipTarget() == 0 && r.head.Importing() && r.worthLeft() == 0 && r.history.CheckedHeight() < r.snapshot.Floor()
+}
+
+// worthLeft is the time until the wait has lasted as long as the download in hand would take again.
+func (r *Recovery) worthLeft() time.Duration {
+	_, bytes := r.state.Work()
+	again := min(time.Duration(bytes/downloadBytesPerSecond)*time.Second, longestWait)
+	return max(r.skipTimer.began.Add(again).Sub(r.loop.Now()), 0)
+}
+
+// weighDownload lets the node leave its download if that can be kept, or else once the wait has cost as much.
+func (r *Recovery) weighDownload() {
+	k := &r.skipTimer
+	if k.weighing != nil {
+		return
+	}
+	weighing := r.loop.After(r.worthLeft(), func() { k.mayLeave = true })
+	k.weighing = weighing
+	var canKeep bool
+	r.loop.Do(machine.Chore, machine.Cost{}, func() { canKeep = r.state.CanKeepDownload() }, func() {
+		k.mayLeave = k.mayLeave || canKeep && k.weighing == weighing
+	})
 }
 
 func (r *Recovery) isSmall() bool {
