@@ -1,7 +1,7 @@
 # A review of the testers' fixes
 
 A model that wrote none of them read the Go changes for B3600 to B3604, B3620 to B3625, B3640, B3660 to B3662, B3680 to B3682, B3700 to B3704, B3720 to B3726, B3740 and B3741. It had half an hour, and ran no real node.
-It found [B3770](bugs/B3770-whole-tree-saved-after-a-fall.md), which is fixed, and showed [B3771](bugs/B3771-download-dropped-for-a-late-block.md), which is open. It found no lost block and no wrong answer.
+It found [B3770](bugs/B3770-whole-tree-saved-after-a-fall.md), which is fixed, and showed [B3771](bugs/B3771-download-dropped-for-a-late-block.md), which has since been fixed. It found no lost block and no wrong answer.
 
 ## Giving memory back
 
@@ -22,6 +22,20 @@ No job in `jobs.txt` has the faults `reads` or `opens` of `shuffled.py`, so `pre
 
 ## Doubts that were not shown
 
-- A node that has lost both copies of its rules record judges kept certificates by the finality key of its genesis file. Before B3660's fix it went by the key that it had saved. A retired key's certificate might halt it, but two attempts at a test did not get one compared in that state.
+- A node that has lost both copies of its rules record judges kept certificates by the finality key of its genesis file. Before B3660's fix it went by the key that it had saved. A later review showed that a retired key's certificate could halt it: [B3790](bugs/B3790-retired-certificate-halts-without-the-record.md).
 - While a reader or a branch pins more than the fallen grant, the state drops its speculation and collects twice a second. The cost was not measured.
 - Since B3725 a release raises the format without the missing members, even on a chain with no record. That is safe, as an old member is then refused, but it no longer waits until every member knows the format.
+
+## The fix for B3771
+
+Another model timed the wait for a pruned block on a fake clock, with a download of 300 GiB.
+
+| Node | Skips after, before the fix | With it |
+|---|---|---|
+| New, with room for two states | 40 s | 40 s |
+| New, without | 40 s | an hour |
+| Back from an absence, with room, at its second skip | 40 s | an hour |
+| New, without room, and with no peer for 20 s in every 50 minutes | 40 s | not in three hours |
+
+An outage begins the wait again, as in `28fb20fa`. Adding up the time with peers would bound the last row, and has not been built.
+The job `pruned-starts` passed on real processes with each of the seeds 1151 to 1154, beside a full CI.

@@ -459,3 +459,45 @@ func TestAMovedChainRevokesItsKeyAndThenReplacesItsRulesKeys(t *testing.T) {
 	must(t, n.SubmitRules(t.Context(), refchain.SignRecord(next, 2), false))
 	grow(t, third, "third", 1, n, source)
 }
+
+// The retired key's wrong certificate is in a file, and the power fails as the chain's finality passes it.
+func TestARetiredCertificateDoesNotHaltANodeThatHasLostItsRecord(t *testing.T) {
+	testmark.Slow(t)
+	var mu sync.Mutex
+	var cuts []*vfs.MemFS
+	cutting, disk := false, vfs.NewCrashableMem()
+	n := run(t, ruledConfig(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if cutting && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			cuts = append(cuts, disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	}))))
+	wrong := func(height uint64) *chain.Certificate {
+		return chain.SignCertificate(keys.Genesis.Network(), chain.Ref{Height: height, Hash: chain.Hash{1}}, keys.FinalityKey)
+	}
+	r := finalityChangeOf(n, grow(t, keys.SequencerKey, "true", 3, n).Ref())
+	must(t, n.ForceCertificate(t.Context(), wrong(6)))
+	must(t, n.ForceCertificate(t.Context(), wrong(99)))
+	must(t, n.SubmitRules(t.Context(), r, true))
+	head := grow(t, keys.SequencerKey, "true", 5, n)
+	mu.Lock()
+	cutting = true
+	mu.Unlock()
+	must(t, n.ForceCertificate(t.Context(), chain.SignCertificate(head.Network, head.Ref(), heir.FinalityKey)))
+	must(t, n.Close())
+	for i, fs := range cuts {
+		cfg := ruledConfig(fs)
+		for _, path := range blockstore.RulesPaths(cfg.DataDir + "/" + BlocksDir) {
+			must(t, fs.Remove(path))
+		}
+		n = run(t, cfg)
+		if _, _, err := n.Get(api.Latest, []byte("k")); !errors.Is(err, api.ErrNotLive) || !strings.Contains(err.Error(), "has had rules record 1") {
+			t.Fatalf("after cut %d of %d it answers: %v", i, len(cuts), err)
+		}
+		must(t, n.SubmitRules(t.Context(), r, true))
+		awaitAnswer(t, n, "true8")
+		must(t, n.Close())
+	}
+}

@@ -792,5 +792,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3760](B3760-region-taken-for-a-site.md) | A region that once saw a queue stalls when the sequencer moves | open |
 | [B3770](B3770-whole-tree-saved-after-a-fall.md) | Each fall of the budget made the next checkpoint write the whole tree | fixed |
 | [B3771](B3771-download-dropped-for-a-late-block.md) | A new node without room for two states drops its download if a block is 30 s late | fixed |
+| [B3790](B3790-retired-certificate-halts-without-the-record.md) | A retired key's certificate could halt a node that had lost its rules record | fixed |
 
 <!-- end of generated text -->

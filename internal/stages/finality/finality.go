@@ -57,6 +57,7 @@ type Tracker struct {
 	keys        *chain.Genesis // under the rules record in force
 	rules       blockstore.RulesMark
 	finalityKey chain.Bytes // as in the progress
+	lacksRules  bool        // the node has had a better record than that of keys
 
 	runs, earlier []blockstore.Run
 	certificate   *chain.Certificate
@@ -85,7 +86,7 @@ func New(s *stage.Shared) *Tracker {
 	t := &Tracker{
 		loop: s.Loop, store: s.Store, tree: s.Tree, head: s.Head, saver: s.Saver, window: s.Window, genesis: s.Genesis.Origin().Header.Hash(), terms: p.Terms,
 		runs: slices.Clone(p.Final), earlier: slices.Clone(p.Earlier), certificate: p.Certificate, evidence: p.Evidence,
-		keys: s.Genesis, rules: p.Rules, finalityKey: p.FinalityKey,
+		keys: s.Genesis, rules: p.Rules, finalityKey: p.FinalityKey, lacksRules: p.Rules.Beats(blockstore.MarkOf(s.Genesis)),
 	}
 	if t.hasRule = s.Rule != nil; t.hasRule {
 		t.unjudged = p.Unruled.Without(0, p.Checkpoint.Height)

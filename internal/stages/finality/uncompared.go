@@ -55,8 +55,11 @@ func (t *Tracker) keep(c *chain.Certificate) {
 
 // HoldsCommits reports that the next commit must wait, as it would list too many overtaken certificates.
 func (t *Tracker) HoldsCommits() bool {
-	return len(t.evidence.Overtaken) > maxOvertaken && !t.evidence.Finding.Permanent()
+	return len(t.evidence.Overtaken) > maxOvertaken && t.comparesKept()
 }
+
+// comparesKept is false if nothing could lift the halt, or if the node has lost the record that says which certificates count.
+func (t *Tracker) comparesKept() bool { return !t.evidence.Finding.Permanent() && !t.lacksRules }
 
 // built is the highest final block that the node has applied.
 func (t *Tracker) built() uint64 {
@@ -138,7 +141,7 @@ func (t *Tracker) compareKept() {
 			u.unbuilt, u.heights = u.unbuilt.Without(stretch.First, stretch.Last), u.heights.With(stretch.First, stretch.Last)
 		}
 	}
-	if u.busy || len(t.evidence.Overtaken)+len(u.queue)+len(u.heights) == 0 || t.evidence.Finding.Permanent() {
+	if u.busy || len(t.evidence.Overtaken)+len(u.queue)+len(u.heights) == 0 || !t.comparesKept() {
 		return
 	}
 	runs := slices.Concat(t.saver.Durable().Earlier, t.saver.Durable().Final)
