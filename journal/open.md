@@ -61,6 +61,11 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 Those that could have lost data or answered wrongly [have been tried](fates.md#sightings-that-were-settled-later). By reading, the rest cost only time.
 
+- **A starved node waits longer for its roots than at `345deb1d`.** With two fifths of its machine's CPU withheld, one was 1.7 s behind at the peak [in one run of three](where-the-time-goes.md#on-eleven-machines-again), after B3740's fix. It has not been shown on one machine.
+- **A starved leader keeps the lead,** and its commits then take 800 ms at the peak ([on 251 machines](where-the-time-goes.md#on-251-machines)). That has no test.
+- One start of a node after a power cut [hung for 40 s](trial-of-sending-ahead.md), in about 400. No log was kept.
+- `fast-day` once missed the limit just after its failover, with 747 ms against 700 (seed 81). `TestALeaderWhoseHandoverIsStuckStops` failed once under the race detector on a starved machine. Neither was traced.
+- `store_storm.py` reports "P95 save failed" for a node that rightly has no final state yet. The job `store-storm` has not met that with its seed, but could.
 - Some alarms of [the last checks of every promise](last-check.md) were put down to load or to the rig only by inference.
 - By reading, `Requeue.Save` leaves out the pool if finality removes only blocks that refused unwinds had saved. A sender with over 64 waiting transactions could then lose some.
 - With commits of seconds on a running chain, one withheld header kept a node refusing for all of the 30 s that were watched. Its own disk holds the refusal's clock, so that may have no end.

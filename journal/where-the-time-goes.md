@@ -106,5 +106,20 @@ What stands in the way, in order:
 
 1. **A starved leader keeps the lead.** Its copies waited 500 to 660 ms to be sent to the members, who then answered in 70 to 290. It signed seven blocks a second. The lead returns to the nearest member, and does not leave a slow one.
    With 124 peers to feed its machine had that queue, and with ten it had none. Whether it lacked CPU or lost packets is not known.
-2. **A starved node waited two to three times as long for its roots as before:** 10.6 s against 3.3 on one machine, and 6.6 against 2.7 on another. Both had about 60% of their CPU withheld.
-3. **One region's eight nodes left the relay** after the failover, and fetched by hash 3 to 10 s late until the peak ended. Their own machines were calm.
+2. **A starved node waited two to three times as long for its roots as before:** 10.6 s against 3.3 on one machine, and 6.6 against 2.7 on another. Both had about 60% of their CPU withheld. [B3740](bugs/B3740-blocks-waited-for-paced-checkpoints.md) is part of that.
+3. **One region's eight nodes left the relay** after the failover, and fetched by hash 3 to 10 s late until the peak ended. Their own machines were calm. The simulator shows a like stall, in old and new code alike: [B3760](bugs/B3760-region-taken-for-a-site.md).
+
+### On eleven machines again
+
+With B3740 fixed (`088b1e0d`), in turn with `345deb1d`, on seeds 7410 to 7412. One node's disk was capped at 600 operations a second. In the first two pairs a machine had 36 to 52% of its CPU withheld, and in the last none had.
+
+| ms | New | Old |
+|---|---|---|
+| Ordinary blocks, p99 | 183, 196, 128 | 282, 244, 173 |
+| The peak: until the signer released a block | 53, 43, 41 | 75, 68, 66 |
+| until half of the nodes answered | 115, 106, 107 | 138, 144, 132 |
+| p99 | **1,735**, 380, 159 | 324, 358, 213 |
+| the slowest 1% waited for the root | **1,663**, 51, 7 | 1, 19, 1 |
+| After the failover, p99 | 750, 351, 240 | 552, 1,267, 448 |
+
+With CPU to spare the new build met every limit of the scenario, and its p99 of 159 ms was within twice the floor. **A starved node still waited for its roots in one run of three,** so B3740 was not the whole cause.
