@@ -32,6 +32,23 @@ So **CPU did not fall** on a quiet machine, though it did by a tenth in the tria
 The rest cost the next 100 blocks about 1.1 MB each, against 8.9, and no time. By then they had won back a little over half of the reserve.
 With two thirds of the memory, so that some pages are stored, a trial's median and p99 fell from 76 and 198 ms to 54 and 124.
 
+## A whole node, and the whole tree
+
+**The ten minutes are not shown to hold.** Of [three runs](../results/one-node.md#a-cold-state) at `b4a340ea`, one node died after about eight minutes, and one fell a second behind for a while.
+All three were resident at 707 to 735 MB in their first 200 blocks. The two that lived reached 947 and 970, in a cgroup of 972, while the state's share was 269. So memory is the first suspect for both faults, and what grows was not found.
+The sandbox's cores also waited for their host's: 147 s in the run that died, and 19 and 61 in the others.
+
+The tree of 300 GB was tried with `modelScale=32`, once each way. That gives the fixed part of the tree, but few waiting leaves, and pages that overflow far too soon.
+
+| | Result |
+|---|---|
+| `bench/state.sh tree`: 20,400 blocks one by one, with 18,000 unfinal | stopped by its time limit at 500 s, with no figure. **So 18,000 unfinal full blocks have still not been run** |
+| A tree of 3.2 GB and 8,300 unfinal full blocks, with its files in memory | they were applied in runs at 229,000 writes a second. The next 400, one every 100 ms and across a merge of 4,096, took 31 ms at the median, 61 at p99 and 127 ms of CPU. A proof 8,720 blocks back took 1.2 ms |
+| A tree of 2.7 GB on the shared disk, straight after a final backlog that had rested the sweep | **the peak was not held**: 420 blocks took 127 ms each, and 560 at p99, while the sweep took 8.7 million waiting leaves down to 1.3. A block wrote 21 MB, and 77 in the first 20 |
+
+The last row may be the model's: its pages are a 32nd of their size, and its values are not. It may also be what a long rest costs at the tip, where the small state showed little. That needs a run with true bytes.
+During the run with 8,300 blocks, whose diffs took 4.5 GB beforehand, the process was resident at 15.5 GB, with a heap of 6.5 for the tree.
+
 ## What each change gained
 
 These are trials, each beside the build before it.
