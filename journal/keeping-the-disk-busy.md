@@ -35,7 +35,7 @@ With two thirds of the memory, so that some pages are stored, a trial's median a
 ## A whole node, and the whole tree
 
 **The ten minutes are not shown to hold.** Of [three runs](../results/one-node.md#a-cold-state) at `b4a340ea`, one node died after about eight minutes, and one fell a second behind for a while.
-All three were resident at 707 to 735 MB in their first 200 blocks. The two that lived reached 947 and 970, in a cgroup of 972, while the state's share was 269. So memory is the first suspect for both faults, and what grows was not found.
+All three were resident at 707 to 735 MB in their first 200 blocks. The two that lived reached 947 and 970, in a cgroup of 972, while the state's share began at 269. So memory is [the first suspect](#what-grows-in-the-ten-minutes) for both faults.
 The sandbox's cores also waited for their host's: 147 s in the run that died, and 19 and 61 in the others.
 
 The tree of 300 GB was tried with `modelScale=32`, once each way. That gives the fixed part of the tree, but few waiting leaves, and pages that overflow far too soon.
@@ -159,3 +159,28 @@ I would take the first. The second slows queries, which already cost a node more
 Those lives, the harmed files, the hostile chains and the runs passed on 40 more seeds from 6540001.
 `store_storm.py` ran for 150 s with three nodes (seed 65401): 1,325 blocks, 71 reorgs, 89 starts and 191,000 values, none wrong. It reported three failed saves, which were of nodes that rightly said that they had no final state yet.
 Its states are small, so the storm did not read or write past the page cache.
+
+## What grows in the ten minutes
+
+The run was made once more, on a machine that was running the whole CI, with the node's memory sampled every 10 s and its heap profiled. **The cgroup killed the node after about 3,000 blocks**, as the kernel's log shows.
+Then `tessel node` itself took the place of `onenode scaled`, with default settings, the same state and load, and the same cgroup of 972 MB. Each column is one real run.
+
+| MB | `onenode scaled` | `tessel node` | The same, held to one core for 15 s |
+|---|---|---|---|
+| Blocks | killed at about 3,000 | 2,050 | stopped after about 550 |
+| Blocks behind, at the worst sample | 106 | none: lag was at most 253 ms under queries | 63 |
+| Go's limit on its memory | 14,422 | 778 | 778 |
+| The state's share, by calculation | 275, rising to about 320 | about 320 | about 320 |
+| The state's own heap, at most | 411 | 302 | 293 |
+| Resident at most | 970 | 788, and level from block 550 on | 777 |
+
+**No leak was seen.** Beside the state's own heap, 190 to 250 MB were live from block 650 to the kill, of which the relay's segments had about 100. Go's collector allows as much again for garbage. Two things grew:
+
+- The state's share, since the rig scales it with a state that gains a third in ten minutes.
+- The state's own heap, while the node was behind. It went from 285 MB to 406, back to 306 and up to 411, within 70 s. That is **over its whole share**, and the cause was not traced.
+
+**The kill is the rig's.** The node is told that it has 16 GB, so the limit that would make Go collect sooner is never reached.
+The rig's 540 MB are about the node's other shares, which are 549. That leaves nothing for the margin of 268: at the kill the node was within the 1,140 or so that it promises.
+The rig was left as it is, since a wider cgroup would also give the blocks more page cache, and there was no time to run a changed one. It should scale Go's limit as it scales the state's share.
+
+**Still unknown:** whether the heap's excess is a few blocks' copies, at 15 MB each, or grows with the state. The first is likelier by reading, and harmless on 16 GB. The second would not fit there. Go's limit cannot help, since it takes that heap for live.
