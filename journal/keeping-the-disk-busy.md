@@ -167,12 +167,12 @@ Then `tessel node` itself took the place of `onenode scaled`, with default setti
 
 | MB | `onenode scaled` | `tessel node` | The same, held to one core for 15 s |
 |---|---|---|---|
-| Blocks | killed at about 3,000 | 2,050 | stopped after about 550 |
+| Blocks | killed at about 3,000 | 2,050 | stopped after about 750 |
 | Blocks behind, at the worst sample | 106 | none: lag was at most 253 ms under queries | 63 |
 | Go's limit on its memory | 14,422 | 778 | 778 |
 | The state's share, by calculation | 275, rising to about 320 | about 320 | about 320 |
 | The state's own heap, at most | 411 | 302 | 293 |
-| Resident at most | 970 | 788, and level from block 550 on | 777 |
+| Resident at most | 993, with code that the cgroup did not count | 788, and level from block 550 on | 777 |
 
 **No leak was seen.** Beside the state's own heap, 190 to 250 MB were live from block 650 to the kill, of which the relay's segments had about 100. Go's collector allows as much again for garbage. Two things grew:
 
