@@ -47,7 +47,7 @@ type arrow struct{ from, to string }
 
 var (
 	importDiagram = regexp.MustCompile("(?s)%% imports\n(.*?)```")
-	arrowLine     = regexp.MustCompile(`(?m)^ *(\w+)(?:\[.*\])? --> (.*)$`)
+	arrowLine     = regexp.MustCompile(`(?m)^ *([\w-]+)(?:\[.*\])? --> (.*)$`)
 )
 
 // drawnArrows reads the diagram of imports. An arrow from or to "policies" stands for each of them.

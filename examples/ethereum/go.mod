@@ -2,16 +2,12 @@ module github.com/tessel-network/tessel/examples/ethereum
 
 go 1.26.8
 
-replace (
-	github.com/tessel-network/tessel => ../../
-	github.com/tessel-network/tessel/engineapi => ../../engineapi
-)
+replace github.com/tessel-network/tessel => ../../
 
 require (
 	// Later releases need an older quic-go than the node does. README.md has the details.
 	github.com/ethereum/go-ethereum v1.17.10
 	github.com/tessel-network/tessel v0.0.0
-	github.com/tessel-network/tessel/engineapi v0.0.0
 )
 
 require (

@@ -233,5 +233,5 @@ func (l *lanes) addWallets() {
 	program := l.bin + "/ethereum"
 	needs := []*job{l.install, l.full.link("ethereum", module, ".", "build", "-o", program)}
 	l.add(&job{name: "script/wallets", realClock: true, network: true, needs: needs, uses: []string{".ci/wallets", module}, command: []string{".ci/wallets", program}})
-	l.full.compile("engineapi").needs = []*job{l.full.compile(module)} // or both would compile go-ethereum
+	l.full.compile(module).needs = []*job{l.full.compile(".")} // or both would compile go-ethereum
 }
