@@ -12,6 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -21,33 +22,34 @@ func (*configCommand) Help() string {
 	return "It takes the flags of `tessel node`, and refuses what that would, but needs no genesis. What it prints is itself a settings file."
 }
 
-func (c *configCommand) Run(command *kong.Context, from *sources, out io.Writer) error {
-	strays, err := from.strayVariables()
+func (c *configCommand) Run(command *kong.Context, from *cli.Sources, out io.Writer) error {
+	strays, err := from.StrayVariables()
 	if err != nil {
-		return from.blame(err, "")
+		return from.Blame(err, "")
 	}
 	cfg, err := c.nodeConfig()
 	if err != nil {
-		return from.blame(err, "")
+		return from.Blame(err, "")
 	}
 	// A node that has been started before may have a state, and then ignores the file.
 	unusable := cfg.CheckSnapshot()
 	if _, err := os.Stat(filepath.Join(cfg.DataDir, node.StateDir)); unusable != nil && os.IsNotExist(err) {
-		return from.blame(unusable, "")
+		return from.Blame(unusable, "")
 	}
 	c.RPC = cmp.Or(c.RPC, off)
+	given := map[string]string{}
 	for _, path := range command.Path {
 		if path.Flag != nil && !path.Resolved {
-			from.origin[path.Flag.Name] = "--" + path.Flag.Name
+			given[path.Flag.Name] = "--" + path.Flag.Name
 		}
 	}
 	fmt.Fprintln(out, "# Tessel's settings. A flag wins over a TESSEL_ variable, and that over this file.")
 	for _, flag := range command.Selected().Flags {
-		if !from.known[flag.Name] {
+		if !from.Knows(flag.Name) {
 			continue
 		}
 		fmt.Fprintf(out, "\n# %s\n%s = %s", flag.Help, flag.Name, tomlValue(flag.Target))
-		if origin := from.origin[flag.Name]; origin != "" {
+		if origin := cmp.Or(given[flag.Name], from.Origin(flag.Name)); origin != "" {
 			fmt.Fprintf(out, "  # from %s", origin)
 		}
 		fmt.Fprintln(out)

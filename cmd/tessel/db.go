@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/internal/ops/offline"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/util/durable"
@@ -33,7 +34,7 @@ type dbCommand struct {
 
 // dataDir names the data of a node that is stopped.
 type dataDir struct {
-	settingsFile
+	cli.SettingsFile
 	Genesis string `type:"path" placeholder:"FILE" help:"The chain's genesis file. Required."`
 	Datadir string `type:"path" default:"${datadir}" placeholder:"DIR" help:"The node's data directory (default ${default})."`
 }
@@ -52,7 +53,7 @@ const (
 func (d *dataDir) locate(may access) (o offline.Options, exists bool, _ error) {
 	genesis, err := readGenesis(d.Genesis)
 	if err != nil {
-		return o, false, settingsError{err}
+		return o, false, cli.BadSettings(err)
 	}
 	blocks := filepath.Join(d.Datadir, node.BlocksDir)
 	_, err = os.Stat(blocks)
@@ -65,7 +66,7 @@ func (d *dataDir) locate(may access) (o offline.Options, exists bool, _ error) {
 		return err == nil
 	})
 	if !exists && may != creates && !checksALoss {
-		return o, false, settingsError{fmt.Errorf("%s holds no node's data; check --datadir", d.Datadir)}
+		return o, false, cli.BadSettings(fmt.Errorf("%s holds no node's data; check --datadir", d.Datadir))
 	}
 	return offline.Options{FS: vfs.Default, BlocksDir: blocks, StateDir: filepath.Join(d.Datadir, node.StateDir), Genesis: genesis, ReadOnly: true}, exists, nil
 }
@@ -172,7 +173,7 @@ func (c *dbCheckCommand) Run(ctx context.Context, out io.Writer) error {
 			c.print(out, r)
 		}
 		if err == nil && !r.Sound() && !c.Repair {
-			return errReported
+			return cli.ErrReported
 		}
 		return err
 	})
@@ -285,7 +286,7 @@ type dbImportCommand struct {
 func (c *dbImportCommand) Run(ctx context.Context, out io.Writer) error {
 	genesis, err := readGenesis(c.Genesis)
 	if err != nil {
-		return settingsError{err}
+		return cli.BadSettings(err)
 	}
 	// First, or a mistaken --genesis would leave a new directory that belongs to the wrong chain.
 	f, err := openForSeeking(ctx, c.File, c.Datadir, func(start io.ReaderAt) error { return offline.CheckExport(start, genesis) })

@@ -5,15 +5,17 @@ import (
 	"net"
 	"syscall"
 	"testing"
+
+	"github.com/tessel-network/tessel/internal/cli"
 )
 
 func TestEveryFailureOfADiskExitsWith74ButNoneOfASocket(t *testing.T) {
 	for _, errno := range []error{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.ENOLINK, syscall.ETIMEDOUT} {
-		if code, _ := classify(&fs.PathError{Op: "write", Path: "state/0.extents", Err: errno}); code != exitDiskError {
+		if code, _ := program.Classify(&fs.PathError{Op: "write", Path: "state/0.extents", Err: errno}); code != cli.ExitDiskError {
 			t.Errorf("%v gives exit code %d", errno, code)
 		}
 	}
-	if code, _ := classify(&net.OpError{Op: "dial", Err: syscall.ETIMEDOUT}); code != exitFailure {
+	if code, _ := program.Classify(&net.OpError{Op: "dial", Err: syscall.ETIMEDOUT}); code != cli.ExitFailure {
 		t.Errorf("a dial that times out gives exit code %d", code)
 	}
 }

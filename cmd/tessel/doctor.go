@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/ops/monitor"
 	"github.com/tessel-network/tessel/internal/storage/migrate"
@@ -39,7 +40,7 @@ type diagnosis struct {
 	Bans     []api.Ban     `json:"bans,omitzero"` // on the admin socket only
 }
 
-func (c *doctorCommand) Run(ctx context.Context, from *sources, out io.Writer) error {
+func (c *doctorCommand) Run(ctx context.Context, from *cli.Sources, out io.Writer) error {
 	node, paint := c.find(ctx, from), painterFor(out)
 	r, err := node.report(ctx)
 	d, headline := diagnosis{State: r.State, Findings: r.Findings, Banned: r.Banned, Bans: r.Bans}, paint.headline(r)
@@ -60,7 +61,7 @@ func (c *doctorCommand) Run(ctx context.Context, from *sources, out io.Writer) e
 		_, err = io.WriteString(out, headline+"\n"+paint.bars(r)+paint.findings(d.Findings, r.Reachability)+describeBans(r))
 	}
 	if err == nil && !d.Healthy {
-		return errReported
+		return cli.ErrReported
 	}
 	return err
 }

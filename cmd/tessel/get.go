@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/cli"
 )
 
 type getCommand struct {
@@ -31,7 +32,7 @@ func (*getCommand) Help() string {
 		"No proof can show that a block is the newest, or that one which is not final has not been replaced, so --max-age bounds how old a block the node can pass off."
 }
 
-func (c *getCommand) Run(ctx context.Context, from *sources, out io.Writer) error {
+func (c *getCommand) Run(ctx context.Context, from *cli.Sources, out io.Writer) error {
 	genesis, err := readGenesis(c.Genesis)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
@@ -19,7 +20,7 @@ const standardInput = "-"
 // checkOutput refuses the name that other programs take for standard output.
 func checkOutput(name string) error {
 	if name == standardInput {
-		return settingsError{errors.New("this command cannot write to standard output; name a file in place of -")}
+		return cli.BadSettings(errors.New("this command cannot write to standard output; name a file in place of -"))
 	}
 	return nil
 }

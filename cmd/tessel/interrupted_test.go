@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/e2e/releases"
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/internal/storage/migrate"
 )
 
@@ -25,7 +26,7 @@ func TestAnInterruptStopsARepairsMigration(t *testing.T) {
 	const repair = "db check --repair --datadir archive --genesis genesis.json"
 	ctx, interrupt := context.WithCancel(t.Context())
 	interrupt()
-	if err := run(ctx, strings.Fields(repair), io.Discard, &logWriter{out: os.Stderr}); !errors.Is(err, context.Canceled) {
+	if err := program.Run(ctx, new(commands), strings.Fields(repair), io.Discard, &cli.LogWriter{Out: os.Stderr}); !errors.Is(err, context.Canceled) {
 		t.Errorf("it ended with %v", err)
 	}
 	if migrate.Pending(vfs.Default, "archive/state") == nil {

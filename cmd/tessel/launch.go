@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/internal/storage/statefile"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
@@ -65,7 +66,7 @@ func (c *genesisCommand) Run(ctx context.Context, out io.Writer) (err error) {
 	genesis := chain.Genesis{ChainID: c.ChainID, Block0: chain.Block0{TimeMs: uint64(time.Now().UnixMilli()), Height: c.Height}}
 	genesis.MaxFinalAge = chain.Duration(c.MaxFinalAge)
 	if (c.Height == 0) != (c.State == "") {
-		return settingsError{errors.New("--state and --height go together, and the height must be 1 or more, since 0 stands for the empty state")}
+		return cli.BadSettings(errors.New("--state and --height go together, and the height must be 1 or more, since 0 stands for the empty state"))
 	}
 	if c.State != "" {
 		if genesis.Block0.StateRoot, err = rootOf(ctx, c.State, c.Height); err != nil {
@@ -118,8 +119,8 @@ func rootOf(ctx context.Context, path string, height uint64) (chain.Hash, error)
 	}
 	defer file.Close()
 	if h := file.Header; h != nil && h.Height != height {
-		return chain.Hash{}, settingsError{fmt.Errorf("%s holds the state after block %d, and --height is %d; "+
-			"save the state again from a node that has finalized the block that you mean, or correct --height", file.Name, h.Height, height)}
+		return chain.Hash{}, cli.BadSettings(fmt.Errorf("%s holds the state after block %d, and --height is %d; "+
+			"save the state again from a node that has finalized the block that you mean, or correct --height", file.Name, h.Height, height))
 	}
 	chunk, err := file.ChunkAt(proof.Prefix{})
 	if err == nil && chunk.Verify(file.Root) != nil {

@@ -11,13 +11,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/internal/util/logqueue"
 )
 
 func TestALogWaitsOnceForAStalledReaderAndThenSaysWhatItDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader, pipe := io.Pipe()
-		w := &logWriter{out: pipe}
+		w := &cli.LogWriter{Out: pipe}
 		w.Dropped = func(lines int) { fmt.Fprintln(w, "dropped", lines) }
 		const lineBytes, kept, dropped = 1024, 1 + logqueue.BacklogBytes/1024, 7
 		began := time.Now()
@@ -39,7 +40,7 @@ func TestALogWaitsOnceForAStalledReaderAndThenSaysWhatItDropped(t *testing.T) {
 
 		synctest.Wait()
 		var prompt strings.Builder
-		w.out = &prompt
+		w.Out = &prompt
 		fmt.Fprint(w, "at once")
 		if prompt.String() != "at once" {
 			t.Errorf("a reader that keeps up has %q", prompt.String())
@@ -69,9 +70,9 @@ func (r *slowReader) read() []string {
 }
 
 // floodedLog has had lines of 1 KiB, five times as fast as its reader takes them.
-func floodedLog(lines int) (*logWriter, *slowReader) {
+func floodedLog(lines int) (*cli.LogWriter, *slowReader) {
 	reader := &slowReader{pause: 2 * logqueue.Patience}
-	w := &logWriter{out: reader}
+	w := &cli.LogWriter{Out: reader}
 	w.Dropped = func(lines int) { fmt.Fprintln(w, "dropped", lines) }
 	for i := range lines {
 		fmt.Fprintf(w, "%1023d\n", i)
@@ -83,7 +84,7 @@ func floodedLog(lines int) (*logWriter, *slowReader) {
 func TestAReaderThatIsFarBehindStillHearsWhyANodeHasFailed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, reader := floodedLog(3000)
-		finish(errors.New("the reason"), []string{"node"}, w)
+		program.Finish(errors.New("the reason"), []string{"node"}, w)
 		if lines := reader.read(); lines[len(lines)-1] != "tessel: the reason" {
 			t.Errorf("the last line is %q", lines[len(lines)-1])
 		}
@@ -95,7 +96,7 @@ func TestAReaderThatIsFarBehindStillHearsWhyANodeHasFailed(t *testing.T) {
 func TestACommandOtherThanNodeWaitsForTheReaderOfItsError(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reader := &slowReader{pause: time.Minute}
-		finish(errors.New("the reason"), []string{"db", "check"}, &logWriter{out: reader})
+		program.Finish(errors.New("the reason"), []string{"db", "check"}, &cli.LogWriter{Out: reader})
 		if len(reader.read()) != 1 {
 			t.Error("it did not wait")
 		}

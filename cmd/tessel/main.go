@@ -3,18 +3,18 @@
 package main
 
 import (
-	"context"
-	"io"
 	"log/slog"
 	"os"
-	"os/signal"
-	"slices"
 	"syscall"
 
-	"github.com/alecthomas/kong"
 	"github.com/libp2p/go-libp2p/gologshim"
 
-	"github.com/tessel-network/tessel/internal/util/version"
+	"github.com/tessel-network/tessel/internal/cli"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/storage/migrate"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
+	"github.com/tessel-network/tessel/internal/util/outage"
+	"github.com/tessel-network/tessel/node"
 )
 
 // commands is the whole command line.
@@ -41,71 +41,27 @@ type commands struct {
 	DevnetSigner devnetSignerCommand `cmd:"" hidden:"" help:"Run one signer of a devnet."`
 
 	Completion completionCommand `cmd:"" group:"Shell" help:"Print the script that completes commands and flags."`
+}
 
-	Version kong.VersionFlag `help:"Print the version."`
+var program = cli.Program{
+	Name:        "tessel",
+	Description: "A full node for the Tessel chain. To try one out, run: tessel devnet",
+	Service:     "node",
+	Lister:      "tessel config",
+	Vars:        defaults,
+	Exits: []cli.Exit{
+		{Causes: []error{syscall.ENOSPC, syscall.EDQUOT}, Code: cli.ExitDiskFull, Advice: "Free some space, and start it again; --history keeps fewer blocks."},
+		{Causes: []error{syscall.EIO, syscall.EROFS, outage.Err}, Code: cli.ExitDiskError, Advice: "Check the disk and how it is mounted, and then run `tessel db check`."},
+		{Causes: []error{blockstore.ErrLocked}, Code: cli.ExitInUse},
+	},
+	SettingsErrors: []error{node.ErrConfig, blockstore.ErrIncompatible, statedb.ErrFormat, statedb.ErrOtherChain, migrate.ErrPending},
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // so that a second signal kills at once
 	// The library's warning would break a JSON log. The node gives its own.
 	_ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true")
 	if os.Getenv("GOLOG_LOG_LEVEL") == "" { // libp2p's own log would break it too
 		gologshim.SetDefaultHandler(slog.DiscardHandler)
 	}
-	args := asFlags(os.Args[1:])
-	stderr := &logWriter{out: os.Stderr}
-	os.Exit(finish(run(ctx, args, os.Stdout, stderr), args, stderr))
-}
-
-// finish writes the last lines, and returns the exit code. Only a node gives up on their
-// reader, since its supervisor must be able to restart it.
-func finish(err error, args []string, stderr *logWriter) int {
-	defer stderr.Flush()
-	switch {
-	case err == nil:
-		return 0
-	case args[0] != "node":
-		return reportFailure(err, args, stderr.out)
-	}
-	stderr.MakeWay()
-	return reportFailure(err, args, stderr)
-}
-
-// asFlags accepts `help [COMMAND]` and `version`, which people try first.
-func asFlags(args []string) []string {
-	switch {
-	case len(args) == 0:
-		return []string{"--help"}
-	case args[0] == "help" || args[0] == "version":
-		return append(slices.Clone(args[1:]), "--"+args[0])
-	}
-	return args
-}
-
-// run gives a command's Run method its choice of the context, the output, the log's writer, the
-// parsed command line and the sources of its settings.
-func run(ctx context.Context, args []string, out io.Writer, stderr *logWriter) error {
-	sources := new(sources)
-	parser := kong.Must(new(commands),
-		kong.Name("tessel"),
-		kong.Description("A full node for the Tessel chain. To try one out, run: tessel devnet"),
-		kong.Vars{"version": "tessel " + version.String()},
-		defaults,
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, WrapUpperBound: 110}),
-		kong.Writers(out, os.Stderr),
-		kong.Resolvers(sources),
-		lists(),
-		decimals(),
-		kong.Bind(sources, stderr),
-		kong.BindFor(ctx),
-		kong.BindFor(out),
-	)
-	command, err := parser.Parse(args)
-	if sources.err != nil {
-		return settingsError{sources.err}
-	} else if err != nil {
-		return sources.blame(err, " (see --help)")
-	}
-	return command.Run()
+	program.Main(new(commands))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
@@ -37,7 +38,7 @@ func newShell(t *testing.T) shell {
 // run returns the output, followed by any error.
 func (s shell) run(line string) string {
 	var out strings.Builder
-	if err := run(s.Context(), strings.Fields(line), &out, &logWriter{out: os.Stderr}); err != nil {
+	if err := program.Run(s.Context(), new(commands), strings.Fields(line), &out, &cli.LogWriter{Out: os.Stderr}); err != nil {
 		out.WriteString("error: " + err.Error())
 	}
 	return out.String()
@@ -80,7 +81,7 @@ func (s shell) node(datadir, flags string) string {
 	s.Cleanup(func() { stop(); running.Wait() })
 	running.Go(func() {
 		line := "node --log-level error --rpc off --memory 64MiB --listen /ip4/127.0.0.1/udp/0/quic-v1 --allow-net 127.0.0.0/8 --datadir " + datadir + " " + flags
-		if err := run(ctx, strings.Fields(line), nil, &logWriter{out: os.Stderr}); err != nil {
+		if err := program.Run(ctx, new(commands), strings.Fields(line), nil, &cli.LogWriter{Out: os.Stderr}); err != nil {
 			s.Error(err)
 		}
 	})

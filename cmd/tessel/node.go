@@ -3,13 +3,13 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/internal/ops/monitor"
 	"github.com/tessel-network/tessel/internal/storage/statefile"
 	"github.com/tessel-network/tessel/node"
@@ -23,22 +23,22 @@ func (*nodeCommand) Help() string {
 		"It exits with 78 for bad settings, 73 for a full disk, 74 for a failing disk, 75 if its port or directory is in use or its address is missing, and otherwise 1."
 }
 
-func (c *nodeCommand) Run(ctx context.Context, from *sources, stderr *logWriter) error {
+func (c *nodeCommand) Run(ctx context.Context, from *cli.Sources, stderr *cli.LogWriter) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
 	signal.Ignore(syscall.SIGPIPE) // or the next line of the log would end a node whose reader has gone
 
-	strays, err := from.strayVariables()
+	strays, err := from.StrayVariables()
 	if err != nil {
-		return from.blame(err, "")
+		return from.Blame(err, "")
 	}
 	cfg, err := c.nodeConfig()
 	if err == nil && cfg.Genesis == nil {
 		err = errNoGenesis
 	}
 	if err != nil {
-		return from.blame(err, "")
+		return from.Blame(err, "")
 	}
 	if c.Rules != "" {
 		r, err := readRecord(ctx, c.Rules)
@@ -48,20 +48,17 @@ func (c *nodeCommand) Run(ctx context.Context, from *sources, stderr *logWriter)
 			cfg.Genesis, err = under(cfg.Genesis, r)
 		}
 		if err != nil {
-			return settingsError{fmt.Errorf("--rules: %w", err)}
+			return cli.BadSettings(fmt.Errorf("--rules: %w", err))
 		}
 	}
 	cfg.TuneRuntime()
 	var screen *screen
-	cfg.Log = c.logger(stderr)
+	cfg.Log = c.Logger(stderr)
 	if c.LogFormat == "text" && isTerminal(os.Stderr) {
 		screen = newScreen(stderr)
 		cfg.Log = slog.New(besideBars{slog.NewTextHandler(screen, &slog.HandlerOptions{Level: c.LogLevel, ReplaceAttr: timeOfDay})})
 	}
-	stderr.Dropped = func(lines int) { cfg.Log.Warn("some of the log was dropped, because nothing read it", "lines", lines) }
-	for _, name := range strays {
-		cfg.Log.Warn("ignoring a variable that is not a setting", "name", name)
-	}
+	stderr.Begin(cfg.Log, strays)
 	n, err := start(ctx, cfg, node.Start)
 	if n == nil {
 		return err
@@ -148,12 +145,4 @@ func timeOfDay(_ []string, a slog.Attr) slog.Attr {
 		a.Value = slog.StringValue(a.Value.Time().Format(time.TimeOnly))
 	}
 	return a
-}
-
-func (s *settings) logger(to io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: s.LogLevel}
-	if s.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(to, options))
-	}
-	return slog.New(slog.NewTextHandler(to, options))
 }

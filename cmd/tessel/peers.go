@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/internal/util/units"
 )
 
@@ -29,7 +30,7 @@ type peersCommand struct {
 
 type peersList struct{}
 
-func (peersList) Run(ctx context.Context, c *peersCommand, from *sources, out io.Writer) error {
+func (peersList) Run(ctx context.Context, c *peersCommand, from *cli.Sources, out io.Writer) error {
 	node := c.find(ctx, from)
 	r, err := node.report(ctx)
 	if err != nil {
@@ -78,7 +79,7 @@ type peersAdd struct {
 	Address string `arg:"" help:"The node's multiaddr, ending in /p2p/ID."`
 }
 
-func (a peersAdd) Run(ctx context.Context, c *peersCommand, from *sources, out io.Writer) error {
+func (a peersAdd) Run(ctx context.Context, c *peersCommand, from *cli.Sources, out io.Writer) error {
 	return c.change(ctx, from, out, "admin_addPeer", map[string]any{"address": a.Address}, "Connecting. To keep it across restarts, add it to --pin.")
 }
 
@@ -88,7 +89,7 @@ type peerName struct {
 
 type peersRemove struct{ peerName }
 
-func (r peersRemove) Run(ctx context.Context, c *peersCommand, from *sources, out io.Writer) error {
+func (r peersRemove) Run(ctx context.Context, c *peersCommand, from *cli.Sources, out io.Writer) error {
 	return c.change(ctx, from, out, "admin_removePeer", map[string]any{"id": r.Peer}, "Removed. It may connect again, unless you ban it.")
 }
 
@@ -97,7 +98,7 @@ type peersBan struct {
 	For time.Duration `default:"24h" help:"How long."`
 }
 
-func (b peersBan) Run(ctx context.Context, c *peersCommand, from *sources, out io.Writer) error {
+func (b peersBan) Run(ctx context.Context, c *peersCommand, from *cli.Sources, out io.Writer) error {
 	if b.For < time.Second {
 		return errors.New("--for must be at least 1s")
 	}
@@ -106,12 +107,12 @@ func (b peersBan) Run(ctx context.Context, c *peersCommand, from *sources, out i
 
 type peersUnban struct{ peerName }
 
-func (u peersUnban) Run(ctx context.Context, c *peersCommand, from *sources, out io.Writer) error {
+func (u peersUnban) Run(ctx context.Context, c *peersCommand, from *cli.Sources, out io.Writer) error {
 	return c.change(ctx, from, out, "admin_banPeer", map[string]any{"id": u.Peer, "seconds": 0}, "The ban is lifted.")
 }
 
 // change calls an admin method, once it has spelt out any id in params.
-func (c *peersCommand) change(ctx context.Context, from *sources, out io.Writer, method string, params map[string]any, done string) error {
+func (c *peersCommand) change(ctx context.Context, from *cli.Sources, out io.Writer, method string, params map[string]any, done string) error {
 	node := c.find(ctx, from)
 	r, err := node.report(ctx)
 	if err != nil {

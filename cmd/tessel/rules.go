@@ -14,6 +14,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer/group"
@@ -40,12 +41,12 @@ type rulesNew struct {
 	Number      uint64   `placeholder:"N" help:"The default is one above the record in force. Give a higher one if that number has been signed before."`
 }
 
-func (c *rulesNew) Run(ctx context.Context, from *sources, out io.Writer) error {
+func (c *rulesNew) Run(ctx context.Context, from *cli.Sources, out io.Writer) error {
 	genesis, err := readGenesis(c.Genesis)
 	if err != nil {
 		return err
 	} else if genesis.Rules == nil {
-		return settingsError{fmt.Errorf("%s lists no rules keys; docs/keys.md says how to add them", c.Genesis)}
+		return cli.BadSettings(fmt.Errorf("%s lists no rules keys; docs/keys.md says how to add them", c.Genesis))
 	}
 	if c.After != "none" {
 		last, err := c.record(ctx, from, c.After)
@@ -58,10 +59,10 @@ func (c *rulesNew) Run(ctx context.Context, from *sources, out io.Writer) error 
 	}
 	r := genesis.NextRecord()
 	if r.Number = cmp.Or(c.Number, r.Number); r.Number <= genesis.Record().ID().Number {
-		return settingsError{fmt.Errorf("--number must be above %d, that of the record in force", genesis.Record().Number)}
+		return cli.BadSettings(fmt.Errorf("--number must be above %d, that of the record in force", genesis.Record().Number))
 	}
 	if r.FinalHeight = cmp.Or(c.FinalHeight, r.FinalHeight); r.FinalHeight < genesis.FinalHeight {
-		return settingsError{fmt.Errorf("--final-height must be at least %d, which is final already", genesis.FinalHeight)}
+		return cli.BadSettings(fmt.Errorf("--final-height must be at least %d, which is final already", genesis.FinalHeight))
 	}
 	for _, text := range c.Sequencer {
 		s, err := parseSequencer(text, 0)
@@ -69,7 +70,7 @@ func (c *rulesNew) Run(ctx context.Context, from *sources, out io.Writer) error 
 			err = fmt.Errorf("give HEIGHT:KEY, with a height above %d, where the founding key begins", first)
 		}
 		if err != nil {
-			return settingsError{fmt.Errorf("--sequencer: %w", err)}
+			return cli.BadSettings(fmt.Errorf("--sequencer: %w", err))
 		}
 		r.Sequencers = append(slices.DeleteFunc(r.Sequencers, func(old chain.Sequencer) bool { return old.FromHeight >= s.FromHeight }), s)
 	}
@@ -81,13 +82,13 @@ func (c *rulesNew) Run(ctx context.Context, from *sources, out io.Writer) error 
 		}
 	}
 	if err := r.Validate(); err != nil {
-		return settingsError{err}
+		return cli.BadSettings(err)
 	}
 	return printJSON(out, r)
 }
 
 // record reads the one at a location or, if that is empty, asks the node, which may have none.
-func (t *target) record(ctx context.Context, from *sources, location string) (r *chain.Record, err error) {
+func (t *target) record(ctx context.Context, from *cli.Sources, location string) (r *chain.Record, err error) {
 	if location != "" {
 		return readRecord(ctx, location)
 	}
@@ -127,7 +128,7 @@ func (c *rulesSign) Run(ctx context.Context, out io.Writer) error {
 	case isFinalityKey:
 		r = r.Certified(chain.SignCertificate(r.Network(), *c.Certify.block, key))
 	default:
-		err = settingsError{fmt.Errorf("--certify needs the record's finality key, and %s is another", c.Key)}
+		err = cli.BadSettings(fmt.Errorf("--certify needs the record's finality key, and %s is another", c.Key))
 	}
 	if err == nil {
 		err = durable.Replace(vfs.Default, c.File+".new", c.File, func(f vfs.File) error { return errors.Join(printJSON(f, r), f.Sync()) })
@@ -143,7 +144,7 @@ type rulesSubmit struct {
 	Force bool `help:"Also void blocks that have been confirmed, or replace a higher certificate."`
 }
 
-func (c *rulesSubmit) Run(ctx context.Context, from *sources, out io.Writer) error {
+func (c *rulesSubmit) Run(ctx context.Context, from *cli.Sources, out io.Writer) error {
 	r, err := readRecord(ctx, c.File)
 	if err != nil {
 		return err
@@ -167,7 +168,7 @@ type rulesShow struct {
 	AsGenesis bool `help:"Print that genesis file with the record in it, for publishing."`
 }
 
-func (c *rulesShow) Run(ctx context.Context, from *sources, out io.Writer) error {
+func (c *rulesShow) Run(ctx context.Context, from *cli.Sources, out io.Writer) error {
 	r, err := c.record(ctx, from, c.File)
 	if err != nil {
 		return err

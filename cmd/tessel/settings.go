@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"net/netip"
 	"net/url"
@@ -16,7 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/util/textfile"
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -39,17 +38,11 @@ const leastUploadLimit byteSize = 1000
 // off closes a port.
 const off = "off"
 
-// settingsFile makes a command read the variables and the file that a node
-// reads, for those of its flags that a node has too.
-type settingsFile struct {
-	Config string `short:"c" placeholder:"FILE" help:"Read settings from a TOML file."`
-}
-
 // settings are all that an operator can tell a node.
 // For each switch that is off by default, the field of node.Config that is named above it says
 // what it gains, why it is off and when to turn it on.
 type settings struct {
-	settingsFile
+	cli.SettingsFile
 
 	Genesis string `group:"Chain" type:"path" placeholder:"FILE" help:"The chain's genesis file. Required."`
 	// Off by default, since peers bring the record. It gains safety for a node that hears only a thief: see journal/rules-record.md.
@@ -107,8 +100,7 @@ type settings struct {
 	// delays the stop of a node that has none. See journal/fleet.md.
 	Drain time.Duration `group:"Serving" placeholder:"DURATION" help:"When told to stop, fail /readyz but go on answering for so long."`
 
-	LogFormat string     `group:"Log" enum:"text,json" default:"text" help:"text or json."`
-	LogLevel  slog.Level `group:"Log" default:"info" help:"debug, info, warn or error."`
+	cli.Log
 }
 
 // nodeConfig has been checked, but has no genesis if none was named.
@@ -189,15 +181,7 @@ func readGenesis(path string) (*chain.Genesis, error) {
 	if path == "" {
 		return nil, errNoGenesis
 	}
-	data, err := textfile.Read(path)
-	if err != nil {
-		return nil, fmt.Errorf("reading the genesis: %w", err)
-	}
-	genesis, err := chain.ParseGenesis(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return genesis, nil
+	return cli.ReadGenesis(path)
 }
 
 // Each type below reads a setting with UnmarshalText, and String writes it back.

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tessel-network/tessel/internal/cli"
 )
 
 func TestASettingIsRefusedWithItsLineByTheNodeAndByConfigAlike(t *testing.T) {
@@ -131,8 +133,8 @@ func TestASnapshotInASettingsFileIsAPathLikeTheOthersUnlessItIsAURL(t *testing.T
 	s.expect("config -c etc/t.toml", "error: ", "etc/first.state", "t.toml:2")
 	for _, command := range []string{"config", "node"} {
 		line := command + " -c etc/t.toml --genesis genesis.json --rpc off --listen /ip4/127.0.0.1/udp/0/quic-v1 --allow-net 127.0.0.0/8"
-		err := run(t.Context(), strings.Fields(line), io.Discard, &logWriter{out: os.Stderr})
-		if code, _ := classify(err); code != exitSettings {
+		err := program.Run(t.Context(), new(commands), strings.Fields(line), io.Discard, &cli.LogWriter{Out: os.Stderr})
+		if code, _ := program.Classify(err); code != cli.ExitSettings {
 			t.Errorf("tessel %s exits with %d: %v", command, code, err)
 		}
 	}

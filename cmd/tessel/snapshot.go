@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/internal/ops/offline"
 	"github.com/tessel-network/tessel/internal/storage/statefile"
 	"github.com/tessel-network/tessel/internal/util/units"
@@ -49,7 +50,7 @@ func (c *snapshotBuildCommand) Run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	if c.Memory < leastBuildMemory {
-		return settingsError{fmt.Errorf("--memory must be at least %s", leastBuildMemory)}
+		return cli.BadSettings(fmt.Errorf("--memory must be at least %s", leastBuildMemory))
 	}
 	heapBytes := int64(c.Memory - max(c.Memory/8, programMemory))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(heapBytes))
@@ -79,7 +80,7 @@ func printSummary(out io.Writer, path string, s statefile.Summary) error {
 }
 
 type snapshotSaveCommand struct {
-	settingsFile
+	cli.SettingsFile
 	File        string `arg:"" type:"path" help:"The file to create."`
 	Datadir     string `type:"path" default:"${datadir}" placeholder:"DIR" help:"The node's data directory (default ${default})."`
 	AdminSocket string `type:"path" placeholder:"PATH" help:"Its admin socket, if that is not DATADIR/admin.sock."`

@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/cli"
 )
 
 type statusCommand struct {
@@ -18,7 +19,7 @@ type statusCommand struct {
 	Watch bool `short:"w" help:"Keep it up to date, until Ctrl-C."`
 }
 
-func (c *statusCommand) Run(ctx context.Context, from *sources, out io.Writer) error {
+func (c *statusCommand) Run(ctx context.Context, from *cli.Sources, out io.Writer) error {
 	if c.Watch {
 		return c.watch(ctx, from, out)
 	}
@@ -34,7 +35,7 @@ func (c *statusCommand) Run(ctx context.Context, from *sources, out io.Writer) e
 }
 
 // watch outlasts a restart of the node.
-func (c *statusCommand) watch(ctx context.Context, from *sources, out io.Writer) error {
+func (c *statusCommand) watch(ctx context.Context, from *cli.Sources, out io.Writer) error {
 	var screen *screen
 	if isTerminal(out) && !c.JSON {
 		screen = newScreen(out)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
+	"github.com/tessel-network/tessel/internal/cli"
 	"github.com/tessel-network/tessel/internal/ops/rpc"
 	"github.com/tessel-network/tessel/internal/util/redact"
 	"github.com/tessel-network/tessel/internal/util/unixsock"
@@ -26,7 +27,7 @@ const callTimeout = rpc.StartWait + 3*time.Second
 
 // target is the flags that say which node a command is about.
 type target struct {
-	settingsFile
+	cli.SettingsFile
 	Datadir     string `type:"path" placeholder:"DIR" help:"Ask the node that runs in this directory, by its admin socket (default ${datadir})."`
 	AdminSocket string `type:"path" placeholder:"PATH" help:"Ask the node at this admin socket."`
 	RPC         string `placeholder:"HOST:PORT" help:"Ask the node at this RPC address, which keeps its peers' names to itself (default ${rpc})."`
@@ -50,11 +51,11 @@ type link struct {
 }
 
 // find prefers the admin socket, unless that might belong to a different node.
-func (t *target) find(ctx context.Context, from *sources) link {
+func (t *target) find(ctx context.Context, from *cli.Sources) link {
 	socket, named := adminSocket(t.AdminSocket, t.datadir()), t.Datadir != "" || t.AdminSocket != ""
 	byRPC := t.RPC != "" && t.RPC != "off"
 	viaSocket := link{client.NewAdmin(socket), socket, true}
-	if !byRPC || (named && from.origin["rpc"] != "") {
+	if !byRPC || (named && from.Origin("rpc") != "") {
 		conn, err := unixsock.Dial(ctx, socket)
 		if err == nil {
 			conn.Close()

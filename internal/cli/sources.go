@@ -1,7 +1,8 @@
-package main
+package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -21,10 +22,13 @@ import (
 	"github.com/tessel-network/tessel/internal/util/textfile"
 )
 
-// sources fills in the settings that no flag gave: from a TESSEL_ variable, or else from the file, or
+// Sources fills in the settings that no flag gave: from a TESSEL_ variable, or else from the file, or
 // else from a TESSEL_DEFAULT_ variable. The last is for images, which must not overrule their user's file.
-type sources struct {
-	known  map[string]bool // the names of a node's settings; nil until loaded
+// Each program's variables begin with its own name, as in TESSEL_ENGINE_.
+type Sources struct {
+	program Program
+
+	known  map[string]bool // the names of the settings; nil until loaded
 	path   string
 	file   map[string]any
 	lines  map[string]int    // of the file's keys
@@ -32,20 +36,28 @@ type sources struct {
 	err    error             // kept here, since the parser would blame a flag for it
 }
 
-func variableFor(setting string) string {
-	return "TESSEL_" + strings.ToUpper(strings.ReplaceAll(setting, "-", "_"))
+func (s *Sources) variableFor(setting string) string {
+	return strings.ToUpper(strings.ReplaceAll(s.program.Name+"-"+setting, "-", "_"))
 }
 
-func defaultVariableFor(setting string) string { return variableFor("default-" + setting) }
+func (s *Sources) defaultVariableFor(setting string) string {
+	return s.variableFor("default-" + setting)
+}
 
 // variable drops the spaces and carriage returns that a file of variables leaves around a value.
 func variable(name string) string { return strings.TrimSpace(os.Getenv(name)) }
 
+// Knows reports whether a flag is also a variable and a key of the file.
+func (s *Sources) Knows(setting string) bool { return s.known[setting] }
+
+// Origin names the variable or the line that gave a setting, if one did.
+func (s *Sources) Origin(setting string) string { return s.origin[setting] }
+
 // Validate is part of kong.Resolver.
-func (s *sources) Validate(*kong.Application) error { return nil }
+func (s *Sources) Validate(*kong.Application) error { return nil }
 
 // Resolve is part of kong.Resolver.
-func (s *sources) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+func (s *Sources) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 	if s.known == nil {
 		s.err = s.load(ctx)
 	}
@@ -53,7 +65,7 @@ func (s *sources) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any
 		return nil, nil
 	}
 	text, origin, err := s.find(flag)
-	isPath := flag.Tag.Type == "path" || ((flag.Name == "snapshot" || flag.Name == "rules") && !statefile.IsURL(text))
+	isPath := flag.Tag.Type == "path" || (flag.PlaceHolder == "FILE|URL" && !statefile.IsURL(text))
 	if err == nil && isPath && strings.IndexAny(text, `"'$`) == 0 {
 		err = fmt.Errorf("is %s, but neither quotes nor variables are expanded there", text)
 	}
@@ -70,19 +82,19 @@ func (s *sources) Resolve(ctx *kong.Context, _ *kong.Path, flag *kong.Flag) (any
 	return text, nil
 }
 
-func (s *sources) find(flag *kong.Flag) (text, origin string, err error) {
-	if name := variableFor(flag.Name); variable(name) != "" {
+func (s *Sources) find(flag *kong.Flag) (text, origin string, err error) {
+	if name := s.variableFor(flag.Name); variable(name) != "" {
 		return variable(name), name, nil
 	}
 	if value, ok := s.file[flag.Name]; ok {
 		text, err = asFlagValue(flag, value)
 		return text, s.lineOf(flag.Name), err
 	}
-	name := defaultVariableFor(flag.Name)
+	name := s.defaultVariableFor(flag.Name)
 	return variable(name), name, nil
 }
 
-func (s *sources) lineOf(key string) string { return fmt.Sprintf("%s:%d", s.path, s.lines[key]) }
+func (s *Sources) lineOf(key string) string { return fmt.Sprintf("%s:%d", s.path, s.lines[key]) }
 
 // asFlagValue writes a value of the file as it would follow the flag. An error reads on from the setting's name.
 func asFlagValue(flag *kong.Flag, value any) (string, error) {
@@ -118,22 +130,26 @@ func asFlagValue(flag *kong.Flag, value any) (string, error) {
 	return "", errors.New("takes no date or time of day")
 }
 
-func (s *sources) load(ctx *kong.Context) error {
+func (s *Sources) load(ctx *kong.Context) error {
 	s.known, s.origin = map[string]bool{}, map[string]string{}
 	at := slices.IndexFunc(ctx.Flags(), func(f *kong.Flag) bool { return f.Name == "config" })
 	if at < 0 {
 		return nil
 	}
+	flags := ctx.Flags()
 	for _, command := range ctx.Model.Children {
-		for _, flag := range command.Flags {
-			if command.Name == "node" && flag.Name != "config" {
-				s.known[flag.Name] = true
-			}
+		if command.Name == s.program.Service {
+			flags = command.Flags
+		}
+	}
+	for _, flag := range flags {
+		if !slices.Contains([]string{"config", "help", "version"}, flag.Name) {
+			s.known[flag.Name] = true
 		}
 	}
 	s.path, _ = ctx.FlagValue(ctx.Flags()[at]).(string)
 	if s.path == "" {
-		s.path = variable(variableFor("config"))
+		s.path = variable(s.variableFor("config"))
 	}
 	if s.path == "" {
 		return nil
@@ -141,7 +157,7 @@ func (s *sources) load(ctx *kong.Context) error {
 	return s.readFile()
 }
 
-func (s *sources) readFile() error {
+func (s *Sources) readFile() error {
 	data, err := textfile.Read(s.path)
 	if err != nil {
 		return fmt.Errorf("reading the settings: %w", err)
@@ -159,7 +175,7 @@ func (s *sources) readFile() error {
 		if meant := strings.ToLower(strings.ReplaceAll(key, "_", "-")); !s.known[key] && s.known[meant] {
 			return fmt.Errorf("%s: unknown setting %q; did you mean %q?", s.lineOf(key), key, meant)
 		} else if !s.known[key] {
-			return fmt.Errorf("%s: unknown setting %q; `tessel config` lists them all", s.lineOf(key), key)
+			return fmt.Errorf("%s: unknown setting %q; `%s` lists them all", s.lineOf(key), key, cmp.Or(s.program.Lister, s.program.Name+" --help"))
 		}
 	}
 	return nil
@@ -177,9 +193,9 @@ func linesOfKeys(document []byte) map[string]int {
 	return lines
 }
 
-// blame names the variable or the line that a bad value came from, if the error begins with its flag or
+// Blame names the variable or the line that a bad value came from, if the error begins with its flag or
 // is one of node.Config's. Otherwise it adds orElse.
-func (s *sources) blame(err error, orElse string) error {
+func (s *Sources) Blame(err error, orElse string) error {
 	flag, _, _ := strings.Cut(strings.TrimPrefix(err.Error(), "--"), " ")
 	if about, ok := errors.AsType[settingError](err); ok {
 		flag = about.Setting()
@@ -187,7 +203,7 @@ func (s *sources) blame(err error, orElse string) error {
 	if origin := s.origin[strings.TrimSuffix(flag, ":")]; origin != "" {
 		orElse = " (from " + origin + ")"
 	}
-	return settingsError{fmt.Errorf("%w%s", err, orElse)}
+	return BadSettings(fmt.Errorf("%w%s", err, orElse))
 }
 
 // settingError is how node.Config.Check names the setting that is at fault.
@@ -196,22 +212,22 @@ type settingError interface {
 	Setting() string
 }
 
-// strayVariables lists TESSEL_ variables that mean nothing. They are worth a
+// StrayVariables lists TESSEL_ variables that mean nothing. They are worth a
 // warning but not an error, as Kubernetes sets some for a service named tessel.
 // A misspelt setting is an error, since the default in its place may delete blocks.
-func (s *sources) strayVariables() (names []string, err error) {
+func (s *Sources) StrayVariables() (names []string, err error) {
 	settings := append(slices.Sorted(maps.Keys(s.known)), "config")
-	meant := map[string]bool{variableFor("config"): true}
+	meant := map[string]bool{s.variableFor("config"): true}
 	for setting := range s.known {
-		meant[variableFor(setting)], meant[defaultVariableFor(setting)] = true, true
+		meant[s.variableFor(setting)], meant[s.defaultVariableFor(setting)] = true, true
 	}
 	for _, variable := range os.Environ() {
 		name, _, _ := strings.Cut(variable, "=")
-		if !strings.HasPrefix(name, "TESSEL_") || meant[name] {
+		if !strings.HasPrefix(name, s.variableFor("")) || meant[name] {
 			continue
 		}
 		for _, setting := range settings {
-			for _, right := range []string{variableFor(setting), defaultVariableFor(setting)} {
+			for _, right := range []string{s.variableFor(setting), s.defaultVariableFor(setting)} {
 				if meant[right] && misspells(name, right, len(setting)) {
 					return nil, fmt.Errorf("%s is not a setting; rename it to %s, or unset it", name, right)
 				}
