@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/sysmem"
 	"github.com/tessel-network/tessel/internal/util/unixsock"
 	"github.com/tessel-network/tessel/internal/util/version"
 )
@@ -131,10 +133,13 @@ func (n *Node) orderPeers(order func(rpc.Peers) error) error {
 
 func (n *Node) startMonitor() (err error) {
 	self := n.network.Self()
+	advertised, _ := parseAdvertised(n.cfg.Advertise) // it has been checked
 	n.monitor, err = monitor.New(monitor.Facts{
 		ID:          p2p.LibP2PID(self.ID).String(),
 		Genesis:     n.cfg.Genesis.Block().Header,
 		Port:        self.At.Port(),
+		Advertised:  advertised.Addr(),
+		ReadCPU:     func() sysmem.CPU { return sysmem.ReadCPU(os.DirFS("/")) },
 		Contacts:    len(n.cfg.Bootstrap) + len(n.cfg.Pinned),
 		Archive:     n.archive,
 		Hidden:      n.cfg.Hidden,

@@ -32,8 +32,6 @@ const (
 	// far larger in catch-up.
 	slowSave        = 250 * time.Millisecond
 	slowSaveSyncing = 2 * time.Second
-	// slowLagMs is a block's interval: beyond it the node is never at the tip.
-	slowLagMs = 2000
 	// smallBufferBytes cannot hold a full block, since the kernel charges each
 	// packet about twice its size.
 	smallBufferBytes = 2 << 20
@@ -43,10 +41,13 @@ const (
 type evidence struct {
 	Facts
 	Sample
-	first    Sample // at the start
-	lag      *api.Lag
-	saveTime time.Duration
-	losing   *slowness // nil unless the chain grows faster than the node catches up
+	first Sample // at the start
+	lag   *api.Lag
+	// late is the node's recent waits, and usualSteps the median of recent blocks.
+	late, usualSteps stepTimes
+	cpu              cpuUse
+	saveTime         time.Duration
+	losing           *slowness // nil unless the chain grows faster than the node catches up
 	// diskLackingBytes is above zero if the catch-up is forecast not to fit.
 	diskLackingBytes float64
 	waits
@@ -56,7 +57,7 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, noRoom, diskSpace, shortOfMemory, slowDisk, slowWork, clock, signersClock, wrongKeys, oldGenesis, sharedIdentity, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks,
+		halted, noRoom, diskSpace, shortOfMemory, cpuQuota, busyCores, slowDisk, slowWork, clock, signersClock, wrongKeys, oldGenesis, sharedIdentity, hiddenSources, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks,
 		oldFinality, neverFresh, noProof, invalidBlock, lagging, damage, gaps, partialArchive, smallBuffer, unreachable, costlyPeers, notReady,
 	} {
 		if f := check(e); f != nil {
@@ -309,14 +310,6 @@ func invalidBlock(e evidence) *api.Finding {
 	return finding(api.Warning, "invalid-block", "The sequencer has signed an invalid block, which the node has refused.",
 		"The log names the block and the rule. The node carries on when a valid branch appears; tell the sequencer's operator. "+
 			"If other nodes accept the block, suspect this machine: `tessel db check --repair` has it judged afresh.")
-}
-
-func lagging(e evidence) *api.Finding {
-	if e.lag == nil || e.lag.Blocks < 30 || e.lag.Median < slowLagMs || e.clockIsOff() || signersClock(e) != nil || e.Chain.Mode != stages.Live {
-		return nil
-	}
-	return finding(api.Warning, "lagging", fmt.Sprintf("Blocks are answered from %s after they are signed.", units.Ms(e.lag.Median)),
-		"The status page shows which step is slow. Before the block is complete, it is the link, or the sequencer's clock is behind; after, the disk or the processor.")
 }
 
 func damage(e evidence) *api.Finding {

@@ -3,7 +3,9 @@ package monitor
 import (
 	"bytes"
 	"log/slog"
+	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,6 +38,10 @@ func (e *evidence) stale(why view.Staleness) {
 
 func (e *evidence) disowns(first, last uint64) {
 	e.Chain.Gaps, e.Chain.Rekeyed = blockstore.Spans{}.With(first, last), blockstore.Spans{}.With(first, last)
+}
+
+func (e *evidence) dialledFrom(ip string, peers int) {
+	e.Peers.Peers = slices.Repeat([]peerset.PeerStatus{{Remote: netip.AddrPortFrom(netip.MustParseAddr(ip), 7340)}}, peers)
 }
 
 var ailments = []struct {
@@ -126,6 +132,21 @@ var ailments = []struct {
 	{"invalid-block", func(e *evidence) { e.Chain.Mode, e.Chain.Counters.InvalidAtStart = stages.Syncing, 1 }},
 	{"slow-disk", func(e *evidence) { e.saveTime = time.Second }},
 	{"lagging", func(e *evidence) { e.lag = &api.Lag{Median: 5000, Blocks: 60} }},
+	{"lagging", func(e *evidence) { e.late[applyStep] = leastLate }},
+	{"cpu-quota", func(e *evidence) { e.cpu.over, e.cpu.QuotaCores, e.cpu.Throttled = lateWindow, 0.5, 4*time.Second }},
+	{"", func(e *evidence) { e.cpu.over, e.cpu.QuotaCores, e.cpu.Throttled = lateWindow, 4, time.Second }},
+	{"", func(e *evidence) { e.cpu.Busy, e.cpu.Stolen = 60, 40 }},
+	{"busy-cores lagging", func(e *evidence) { e.cpu.Busy, e.cpu.Stolen, e.late[applyStep] = 60, 40, leastLate }},
+	{"busy-cores lagging", func(e *evidence) {
+		e.cpu.over, e.cpu.Ran, e.cpu.Queued, e.late[downloadStep] = lateWindow, time.Second, time.Minute, leastLate
+	}},
+	{"hidden-sources", func(e *evidence) { e.dialledFrom("10.0.0.1", 20); e.Advertised = netip.MustParseAddr("203.0.113.7") }},
+	{"", func(e *evidence) { e.dialledFrom("10.0.0.1", 5); e.Advertised = netip.MustParseAddr("203.0.113.7") }},
+	{"", func(e *evidence) { e.dialledFrom("10.0.0.1", 20); e.Peers.Observed = netip.MustParseAddr("10.0.0.2") }},
+	{"", func(e *evidence) {
+		e.dialledFrom("198.51.100.1", 20)
+		e.Advertised = netip.MustParseAddr("203.0.113.7")
+	}},
 	{"damaged-data", func(e *evidence) { e.Chain.Counters.Damaged = 1 }},
 	{"small-buffer", func(e *evidence) { e.BufferBytes = 2 * 212_992 }},
 	{"unreachable", func(e *evidence) { e.Peers.Reachability = peerset.Unreachable }},

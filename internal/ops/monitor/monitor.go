@@ -8,6 +8,7 @@ package monitor
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/sync/fetch"
 	"github.com/tessel-network/tessel/internal/sync/serve"
+	"github.com/tessel-network/tessel/internal/util/sysmem"
 )
 
 const (
@@ -64,7 +66,8 @@ type Facts struct {
 	ID          string
 	Genesis     *chain.Header
 	Port        uint16
-	Contacts    int // bootstrap and pinned addresses given
+	Advertised  netip.Addr // the address that the operator gave, if any
+	Contacts    int        // bootstrap and pinned addresses given
 	Hidden      bool
 	Archive     bool
 	MaxHeadAge  time.Duration
@@ -73,6 +76,7 @@ type Facts struct {
 	ChainNow func() stages.Status
 	// DataBytes measures the data directory, which may take some milliseconds.
 	DataBytes func() uint64
+	ReadCPU   func() sysmem.CPU
 }
 
 // Monitor is safe for concurrent use.
@@ -92,6 +96,8 @@ type Monitor struct {
 	disk      diskForecast
 	statusLog statusLog
 	waits     waits
+	lateness  lateness
+	cpu       cpuHistory
 }
 
 // second is what is kept of a sample.
@@ -108,6 +114,7 @@ func New(facts Facts, timeline *Timeline, sample func() (Sample, error), metrics
 	}
 	m := &Monitor{timeline: timeline, facts: facts, sample: sample, first: first, statusLog: newStatusLog(log, first.At)}
 	m.disk = diskForecast{archive: facts.Archive, measure: facts.DataBytes}
+	m.cpu.read = facts.ReadCPU
 	m.record(first)
 	m.last.Store(new(m.report(false)))
 	return m, metrics.Register(collector{m})
@@ -146,6 +153,8 @@ func (m *Monitor) record(s Sample) {
 	m.take(s)
 	m.progress.follow(s)
 	m.disk.observe(s)
+	m.lateness.follow(s)
+	m.cpu.follow(s.At)
 	m.seconds = keepLast(m.seconds, keptSeconds+1,
 		second{s.At, s.Chain.Head.Height, s.Traffic.WireIn, s.Traffic.WireOut, s.Chain.Counters.PayloadBytesSaved})
 }

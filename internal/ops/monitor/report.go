@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/internal/stages"
@@ -68,7 +69,7 @@ func (m *Monitor) report(private bool) api.Report {
 		HeadTimeMs:     s.Chain.Head.TimeMs,
 		HeadAgeMs:      uint64(s.Chain.HeadAge.Milliseconds()),
 		Target:         s.Chain.Target,
-		Lag:            m.timeline.lag(s.At),
+		Lag:            m.timeline.lag(core.Answerable, s.At),
 		Reachability:   string(s.Peers.Reachability),
 		KnownAddresses: s.Peers.NewAddresses + s.Peers.TriedAddresses,
 		Connections:    connections(s.Peers.Peers, private),
@@ -89,7 +90,8 @@ func (m *Monitor) report(private bool) api.Report {
 	}
 
 	r.Findings = diagnose(evidence{Facts: m.facts, Sample: s, first: m.first, lag: r.Lag, saveTime: m.timeline.usualSaveTime(), losing: m.progress.losing(),
-		diskLackingBytes: m.disk.lackingBytes(), waits: m.waits})
+		diskLackingBytes: m.disk.lackingBytes(), waits: m.waits, late: m.lateness.byStep(), cpu: m.cpu.lately(),
+		usualSteps: m.timeline.usualSteps(s.At)})
 	if private {
 		for _, ban := range s.Peers.Bans {
 			r.Bans = append(r.Bans, api.Ban{ID: p2p.LibP2PID(ban.ID).String(), Reason: ban.Reason, UntilMs: unixMs(ban.Until)})

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -120,12 +121,13 @@ func (t *Timeline) usualSaveTime() time.Duration {
 	return slices.Sorted(slices.Values(t.saves))[len(t.saves)/2]
 }
 
-func (t *Timeline) lag(now time.Time) *api.Lag {
+// lag is the time from the dates of recent blocks until they took a step, or nil if none has.
+func (t *Timeline) lag(step core.Step, now time.Time) *api.Lag {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var lags []float64
 	for _, b := range t.blocks {
-		if lag, ok := b.Steps[string(core.Answerable)]; ok && b.TimeMs >= unixMs(now.Add(-lagWindow)) {
+		if lag, ok := b.Steps[string(step)]; ok && b.TimeMs >= unixMs(now.Add(-lagWindow)) {
 			lags = append(lags, lag)
 		}
 	}
@@ -134,6 +136,17 @@ func (t *Timeline) lag(now time.Time) *api.Lag {
 	}
 	slices.Sort(lags)
 	return &api.Lag{Median: lags[len(lags)/2], Max: lags[len(lags)-1], Blocks: len(lags)}
+}
+
+// usualSteps splits the median lag. A fetched block shows no end of its download, which then counts until it is saved.
+func (t *Timeline) usualSteps(now time.Time) (took stepTimes) {
+	var before time.Duration
+	for i, end := range [steps]core.Step{core.HeaderSeen, core.Complete, core.Saved, core.Answerable} {
+		lag := cmp.Or(t.lag(end, now), t.lag(core.Saved, now), &api.Lag{})
+		took[i] = max(0, time.Duration(lag.Median*float64(time.Millisecond))-before)
+		before += took[i]
+	}
+	return took
 }
 
 func (t *Timeline) recentBlocks() []api.BlockSteps {

@@ -1,4 +1,4 @@
-// Package sysmem reads how much memory Linux allows this process, and how much of that is in use.
+// Package sysmem reads how much memory and processor time Linux allows this process, and how much is in use.
 // On another system it finds nothing.
 package sysmem
 
@@ -51,10 +51,7 @@ const noLimit = math.MaxInt64 / 2
 
 // Read takes a reading from the root of the file system.
 func Read(root fs.FS) Reading {
-	read := func(name ...string) string {
-		text, _ := fs.ReadFile(root, strings.TrimPrefix(path.Join(name...), "/")) // a missing file sets no limit
-		return string(text)
-	}
+	read := reader(root)
 	machine := read("proc/meminfo")
 	r := Reading{Own: number(read("proc/self/status"), "RssAnon:") << 10}
 	r.Machine.Limit = number(machine, "MemTotal:") << 10
@@ -68,6 +65,13 @@ func Read(root fs.FS) Reading {
 		}
 	}
 	return r
+}
+
+func reader(root fs.FS) func(name ...string) string {
+	return func(name ...string) string {
+		text, _ := fs.ReadFile(root, strings.TrimPrefix(path.Join(name...), "/")) // a missing file sets no limit
+		return string(text)
+	}
 }
 
 func (h hierarchy) pool(read func(name string) string) Pool {
