@@ -154,21 +154,23 @@ func (q *Requeue) saveAtMajority(ctx context.Context, to uint64) error {
 	if err != nil {
 		return err
 	}
-	if err := q.addWithPool(ctx, blocks, head.number); err != nil {
+	pool, err := q.poolAt(ctx, head.number)
+	if err != nil {
+		return err
+	}
+	if err := q.add(q.snapshot().nextBranch(append(blocks, pool...))); err != nil {
 		return err
 	}
 	return q.withMajority(ctx, q.exchangeWith)
 }
 
-// addWithPool saves a branch, and what waits in the pool at its head.
-func (q *Requeue) addWithPool(ctx context.Context, blocks removedBlocks, head uint64) error {
+// poolAt is what waits in the pool at the client's head, as one block or none.
+func (q *Requeue) poolAt(ctx context.Context, head uint64) (removedBlocks, error) {
 	pool, err := q.readPool(ctx)
-	if err != nil {
-		return err
-	} else if len(pool) > 0 {
-		blocks = append(blocks, removedBlock{ID: removedID{Source: fromPool, Number: head, Hash: crypto.Keccak256Hash(pool...)}, Transactions: pool})
+	if len(pool) == 0 {
+		return nil, err
 	}
-	return q.add(q.snapshot().nextBranch(blocks))
+	return removedBlocks{{ID: removedID{Source: fromPool, Number: head, Hash: crypto.Keccak256Hash(pool...)}, Transactions: pool}}, err
 }
 
 // Save is called before the client loses its blocks above one number, of which those up to another were committed.
@@ -178,10 +180,14 @@ func (q *Requeue) Save(ctx context.Context, to, committed uint64) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(blocks, q.snapshot().lacksHash) {
-		err = q.addWithPool(ctx, blocks, committed)
-	} else {
-		err = q.add(q.snapshot().belowLatest(blocks))
+	pool, err := q.poolAt(ctx, committed)
+	if err != nil {
+		return err
+	}
+	if saved := q.snapshot(); slices.ContainsFunc(blocks, saved.lacksHash) {
+		err = q.add(saved.nextBranch(append(blocks, pool...)))
+	} else if len(blocks) > 0 {
+		err = q.add(append(saved.belowLatest(blocks), saved.inLatestBranch(pool)...))
 	}
 	if err != nil {
 		return err

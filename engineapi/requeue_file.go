@@ -68,6 +68,15 @@ func (saved removedBlocks) nextBranch(blocks removedBlocks) removedBlocks {
 	return blocks
 }
 
+// inLatestBranch is nextBranch for a pool whose blocks are saved already. Only some members may have such a pool, and their numbers must agree.
+func (saved removedBlocks) inLatestBranch(pool removedBlocks) removedBlocks {
+	pool = saved.nextBranch(pool)
+	for i := range pool {
+		pool[i].ID.Branch--
+	}
+	return pool
+}
+
 // parentsFirst repeats before each branch those of its ancestors that only earlier branches have. An unwind that
 // was refused leaves a branch too, so the latest may be just the top of what has been removed.
 func (saved removedBlocks) parentsFirst() (ordered removedBlocks) {

@@ -70,7 +70,6 @@ Those that could have lost data or answered wrongly [have been tried](fates.md#s
 - A download that could not be kept waits up to an hour for a pruned block, and each 15 s without peers [begins that hour again](trial-of-the-fixes.md). It was shown on a fake clock, and has no test.
 - `group-empty-heir` once stood still twice for over 3 s, while a benchmark loaded the same disk. Commits and the rig's own calls were slow together, and no lead changed, so that is put down to slow fsyncs.
 - Some alarms of [the last checks of every promise](last-check.md) were put down to load or to the rig only by inference.
-- By reading, `Requeue.Save` leaves out the pool if finality removes only blocks that refused unwinds had saved. A sender with over 64 waiting transactions could then lose some.
 - With commits of seconds on a running chain, one withheld header kept a node refusing for all of the 30 s that were watched. Its own disk holds the refusal's clock, so that may have no end.
 - At a load of 300 on 32 cores, `p2p.TestFloodingPeersShareOneRateOfControlMessages` failed once under the race detector, and the jobs `tip` and `stale-tail` once each. All three were starved: the flood never reached the rate, a call met its limit of time, and a replay of 3 CPU seconds took 16 s. None allows for that.
 - A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. `Close` waits without a limit for the disk. A write that fails during it was suspected, but 300 such stops all ended (`TestCloseReturnsThoughAWriteFailsMeanwhile`). A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.

@@ -240,3 +240,20 @@ func TestRefusedUnwindsThatShareNoBlockPutNoBlockBeforeItsParent(t *testing.T) {
 	b.check(b.goBack(0))
 	b.expectNext(2, old...)
 }
+
+func TestWhatWaitedInThePoolOutlivesFinalitysRemovalOfBlocksThatARefusedUnwindHadSaved(t *testing.T) {
+	b := newBuilders(t, 1)[0]
+	b.accept(pay(0, 0, payee, 1, 1))
+	b.advance(1)
+	if b.requeue.Load().Unwind(t.Context(), 0, func() error { return errors.New("the block is settled") }) == nil {
+		t.Fatal("the refusal was not passed on")
+	}
+	b.advance(70) // which is too deep a reorg for geth to put anything back by itself
+	for nonce := range uint64(overQueued) {
+		b.accept(pay(0, 1+nonce, payee, 1, 1))
+	}
+	head := b.chain.CurrentBlock().Number.Uint64()
+	b.check(errors.Join(b.backend.TxPool().Sync(), b.requeue.Load().Save(b.Context(), 0, head), b.chain.SetHead(0)))
+	b.advance(3)
+	b.expectNonce(0, 1+overQueued)
+}

@@ -793,5 +793,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3770](B3770-whole-tree-saved-after-a-fall.md) | Each fall of the budget made the next checkpoint write the whole tree | fixed |
 | [B3771](B3771-download-dropped-for-a-late-block.md) | A new node without room for two states drops its download if a block is 30 s late | fixed |
 | [B3790](B3790-retired-certificate-halts-without-the-record.md) | A retired key's certificate could halt a node that had lost its rules record | fixed |
+| [B3910](B3910-pool-unsaved-after-refused-unwind.md) | A signer could lose waiting transactions when finality removed blocks that a refused unwind had saved | fixed |
 
 <!-- end of generated text -->
