@@ -16,7 +16,7 @@ import (
 
 // The real server on the real transport, with a budget of 96 MiB. Each of the crowd takes 128 kbit/s,
 // and so keeps its first answer for over a minute. Their answers are twice what the server has room for.
-func TestBugASlowCrowdDoesNotKeepAServerFromAQuickPeer(t *testing.T) {
+func TestASlowCrowdDoesNotKeepAServerFromAQuickPeer(t *testing.T) {
 	testmark.Long(t)
 	const crowd, blocks, blockTime = 100, 15, 2 * time.Second
 	usual := *herdRate

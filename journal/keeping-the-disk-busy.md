@@ -99,7 +99,7 @@ A rest leaves every page with as many new leaves, where the sweep usually finds 
 - The first rest forgave a block's debt afterwards. A window pays and adds debt in one pass, so windows never rested.
 - The rest moved files about, and a test then swapped two that showed [B3400](bugs/B3400-swapped-with-garbage.md).
 - It also changed a state under a test of wrong roots, and showed that blaming a block read a bucket for each of its 150,000 tiny writes. Neighbours now share one.
-- A step that ended during a speculation was put in that, and lost with it. On one core every step did, and `TestBugSupersededAttemptsDoNotFillTheDisk` filled 950 MB. After one such loss, the head is swept and the speculation given up.
+- A step that ended during a speculation was put in that, and lost with it. On one core every step did, and `TestSupersededAttemptsDoNotFillTheDisk` filled 950 MB. After one such loss, the head is swept and the speculation given up.
 - Upkeep's pause of 1 ms after a block was also taken inside `Close`, which a test on a fake clock noticed.
 
 ## The budget

@@ -63,7 +63,7 @@ Weaker than before:
 - **`thin/crowded-site` now fails in every run, under a mark that means "sometimes".** The same mark lets `narrowing` and world 9171 get worse with CI green. No mark was loosened, and `bursts` and `sequencer-site-thin` need no longer fail.
 - **B292 is fixed only if the honest peer's path is clear.** In its test, an honest peer with a queue of 30 ms, or on an untimed TCP stream, leaves the node 67 s behind, and later 10 s. That test sets the toll by hand.
   The deleted test of a false leader held a node without UDP to 7 s after the first minute. Where every path is tolled, the new limit is 80 s.
-- No test now requires a late node without UDP to leave a relay that fails it, and `TestBugANodeWithoutUDPStaysInAWorkingRelayWhileOneOldBlockIsSlowToCome` has lost its bound on the wait.
+- No test now requires a late node without UDP to leave a relay that fails it, and `TestANodeWithoutUDPStaysInAWorkingRelayWhileOneOldBlockIsSlowToCome` has lost its bound on the wait.
 - The test of junk reads a belief and no longer an outcome. That of a long backlog expects four segments to be pulled where it expected one, and that of a parent's blame has peers with no spare stripes.
 - `thin/watching-leeches`, a known failure, went with its message. A thin uplink shuns only leeches that have also lost score and never sent a useful chunk.
 

@@ -32,7 +32,7 @@ A second such model reviewed the later changes, up to `5ce1c13b`. The first row 
 | Test | Change | Verdict |
 |---|---|---|
 | `steady.TestANodeOnASlowDownlinkFindsPeersInSpiteOfItsOwnDials` | Seed 1 had to pass. Now at most 51 of seeds 1 to 96 may fail, and "all pass" is expected to fail (B380). `Slow` became `Long`. | **Weaker**, though broader. (1) It was changed because B1209 made it fail, and that failure is now allowed. (2) A simulator error or a broken invariant (`run.Violations`) counts as one more allowed failure; either was fatal, and should be on every seed. (3) The subtest "as often as 3a3940b7" allows 10 more than that release's 41, so it passes the rise to 48 that the journal says may be real. (4) It no longer runs under the race detector. It is stricter in that a large loss cannot pass on one lucky seed. |
-| Two other tests of `slow_downlink_bug_test.go` | `.Plan(1)` moved out of the helper. | As strict. |
+| Two other tests of `slow_downlink_test.go` | `.Plan(1)` moved out of the helper. | As strict. |
 | `fetch.TestOneHonestPeerOnALongNarrowPathIsEnoughAmongSybils` | Its body became a helper; same scenarios and seed. | As strict. |
 | `offline.TestAnImportOfBlocksThatTheNodeDoesNotKeepSaysSo` | A file that is partly too old and saves nothing had to fail. Now it must succeed and name 30 blocks (B1145). | Reversed on purpose, and as exact. **Weaker** as a guard of B1162: such an import restores nothing and succeeds again. A file that is wholly too old must still fail. |
 | `offline.TestAnImportSaysWhichBlocksAreTooOld…` (renamed) | The "nothing was imported" step is gone, and the other import runs twice. | The same reversal; otherwise as strict. |

@@ -20,7 +20,7 @@ It looked for a wrong root, value, proof, undo or verdict, for lost work that wa
 | `store_storm.py`, 150 s, with full disks and rot (seed 37401) | 47 reorgs, 57 starts, 127,000 values, no violation |
 | The same for 200 s, built to read and write every state past the page cache (seed 37403) | 81 reorgs, 10 power cuts, 189,000 values, no violation |
 | `storm.py --harms 4` (seed 37402) | nothing broken |
-| `TestBugSupersededAttemptsDoNotFillTheDisk`, on two cores shared with other tests | 139 MB at most, of 250 |
+| `TestSupersededAttemptsDoNotFillTheDisk`, on two cores shared with other tests | 139 MB at most, of 250 |
 
 Those storms ran before some or all of the fixes. After the last, `store_storm.py` for 110 s (seed 37404) and `storm.py --harms 4` (37405) found nothing either.
 

@@ -11,7 +11,7 @@ import (
 )
 
 // A sequencer waits 10 s for its node to find a peer.
-func TestBugARestartedNodeRejoinsItsOnlyPeerInTimeToSign(t *testing.T) {
+func TestARestartedNodeRejoinsItsOnlyPeerInTimeToSign(t *testing.T) {
 	testmark.Slow(t)
 	r := newTwoSites(t)
 	n := r.start(away, node.Config{Bootstrap: r.addressesOfNew(home)})

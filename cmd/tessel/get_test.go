@@ -18,7 +18,7 @@ import (
 
 // `tessel get --help` says "The node need not be trusted". This liar has nothing but the
 // genesis file. It answers for block 0, whose state is empty and which needs no signature.
-func TestBugGetBelievesALiarThatEveryKeyIsAbsent(t *testing.T) {
+func TestGetDoesNotBelieveALiarThatEveryKeyIsAbsent(t *testing.T) {
 	s, genesis := newShell(t), refchain.NewNetwork(1).Genesis
 	text, err := json.Marshal(genesis)
 	s.check(err)

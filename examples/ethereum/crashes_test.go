@@ -56,7 +56,7 @@ func TestGethFollowsAgainAfterACrashBeforeItHasSavedAnyState(t *testing.T) {
 	followsAfterAnEarlyCrash(t, newArchiveProvider(t))
 }
 
-func TestBugAGethThatPrunesFollowsAgainAfterACrashBeforeItHasSavedAnyState(t *testing.T) {
+func TestAGethThatPrunesFollowsAgainAfterACrashBeforeItHasSavedAnyState(t *testing.T) {
 	testmark.KnownBug(t, "B1095")
 	followsAfterAnEarlyCrash(t, newProvider(newRig(t, developmentGenesis())))
 }

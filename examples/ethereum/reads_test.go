@@ -315,7 +315,7 @@ func TestWalletsReadTheFinalStateAsSoonAsANewGethHasCaughtUp(t *testing.T) {
 	readsTheFinalStateOfANewGeth(newArchiveProvider(t))
 }
 
-func TestBugWalletsReadTheFinalStateOfAGethThatPrunes(t *testing.T) {
+func TestWalletsReadTheFinalStateOfAGethThatPrunes(t *testing.T) {
 	testmark.KnownBug(t, "B1097")
 	readsTheFinalStateOfANewGeth(newProvider(newRig(t, developmentGenesis())))
 }

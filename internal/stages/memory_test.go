@@ -221,7 +221,7 @@ func TestTheHeadersOfLongRivalChainsFitTheirBudget(t *testing.T) {
 	wantRivalsToFit(t, 3, 5000, 8)
 }
 
-func TestBugTheHeadersOfManyRivalsInOnePageFitTheirBudget(t *testing.T) {
+func TestTheHeadersOfManyRivalsInOnePageFitTheirBudget(t *testing.T) {
 	testmark.KnownBug(t, "B931")
 	wantRivalsToFit(t, 80, 500, 8)
 }

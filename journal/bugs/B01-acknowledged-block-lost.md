@@ -28,11 +28,11 @@ The other acknowledgements were gone through too:
 
 ## Tests
 
-`node.TestBugAFullDiskLosesAnAcknowledgedBlockAndHaltsTheChain`, `TestBugACleanStopLoses…`, `TestAPowerCutJustAfterASubmissionKeepsIt` and `TestABanThatCannotBeSavedIsAnError`;
-`sequencer.TestBugABlockThatAFullDiskLostIsNeverHandedOverAgain`, `TestBlocksSignedWhileTheNodeWasDownAreHandedOverWithTheNext` and `TestTheJournalKeepsWhatTheNodeHasNotFinalizedAndHandsItOverAgain`;
+`node.TestAFullDiskLosesNoAcknowledgedBlock`, `TestBugACleanStopLoses…`, `TestAPowerCutJustAfterASubmissionKeepsIt` and `TestABanThatCannotBeSavedIsAnError`;
+`sequencer.TestABlockThatAFullDiskLostIsHandedOverAgain`, `TestBlocksSignedWhileTheNodeWasDownAreHandedOverWithTheNext` and `TestTheJournalKeepsWhatTheNodeHasNotFinalizedAndHandsItOverAgain`;
 `devseq.TestASequencerThatHasFailedPromisesNoBlockForAPut`.
 
-The first cases pass on real processes: `e2e.TestBugAKillJustAfterAnAcknowledgedBlockHaltsTheChainForGood` (ten kills; a long test), and `TestBugAFullDiskAtTheSequencersNode…` on its link of 100 Mbit/s.
+The first cases pass on real processes: `e2e.TestTheChainOutlivesAKillJustAfterAnAcknowledgedBlock` (ten kills; a long test), and `TestBugAFullDiskAtTheSequencersNode…` on its link of 100 Mbit/s.
 So do the outside check's `kills`, `full-disk` and `conflict`.
 
 **An existing test was altered.** In `TestTheJournalShrinksWithFinality…` the stand-in node now reports finality, the lock file is not counted, and the first sequencer is closed before a second is opened.

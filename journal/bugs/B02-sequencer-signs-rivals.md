@@ -26,8 +26,8 @@ It stops as soon as the node learns better. Two signers with separate journals c
 
 ## Tests
 
-The first cases pass: `sequencer.TestBugASequencerOpenedOnANodeThatIsBehindSignsRivalsOfFinalBlocks`, `TestBugByDefaultASequencerSignsTwoBlocksAtOneHeight`, `TestBugTwoSequencersShareOneJournal`,
-and on real processes `e2e.TestBugASequencerThatStartsBeforeItsNodeHasSyncedSignsADeadBranchForEver` (a long test).
+The first cases pass: `sequencer.TestASequencerOpenedOnANodeThatIsBehindSignsNoRivalOfAFinalBlock`, `TestByDefaultASequencerSignsOneBlockAtAHeight`, `TestTwoSequencersCannotShareOneJournal`,
+and on real processes `e2e.TestASequencerThatStartsBeforeItsNodeHasSyncedContinuesTheChain` (a long test).
 **The first two were altered:** they skipped themselves once a journal was required. They now run with `NoJournal`, and the second also demands that `Open` fails without it.
 
 The rest are in `sequencer/handover_test.go` and `node/submit_test.go`.

@@ -22,7 +22,7 @@ For the sequencer's journal, see [B02](B02-sequencer-signs-rivals.md).
 
 ## Tests
 
-The four first cases pass, with real nodes in one process: `TestBugABlockSignedWithARetiredKeyStaysTheHead` and `TestBugANodeThatSavedABlockOfARetiredKeyIsBannedByHonestPeers`, and the two in `node/rotation_bug_test.go`.
+The four first cases pass, with real nodes in one process: `TestABlockSignedWithARetiredKeyDoesNotStayTheHead` and `TestANodeThatSavedABlockOfARetiredKeyIsNotBannedByHonestPeers`, and the two in `node/retired_block_test.go`.
 `node.TestAGenesisThatDisownsAFinalBlockIsRefusedAndChangesNothing` and `TestARotationUndoesExactlyTheBlocksOfTheRetiredKey` cover final headers, the state, a power cut and the tools.
 
 **One of the first cases was altered.** `TestBugANodeWithABlockOfARetiredKeyIsBanned…` wanted the node at the tip within half a second of some block. Its blocks come without their segments, so it passed only if the first

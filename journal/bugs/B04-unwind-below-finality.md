@@ -17,7 +17,7 @@ A certificate for a block that the node does not hold, or has found invalid, can
 
 ## Tests
 
-`TestBugUnwindAfterACrashDeletesFinalBlocks`, which showed it, and `TestAfterAnUnwindTheNodeDoesNotWaitForItsFormerHead`.
+`TestUnwindAfterACrashKeepsFinalBlocks`, which showed it, and `TestAfterAnUnwindTheNodeDoesNotWaitForItsFormerHead`.
 The outside check's `offline` passes.
 
 ## Cost

@@ -19,7 +19,7 @@ A log that was already sealed when it was deleted is still ordinary damage: it i
 
 ## Tests
 
-`TestBugBlocksThatAreSavedAfterTheNewestLogWasDeletedAreLost`, `TestBugBlocksAreReportedSavedIntoADeletedLog`, `TestAFileThatLosesItsNameWhileItIsWrittenLosesNoRecord`
+`TestBlocksThatAreSavedAfterTheNewestLogWasDeletedOutliveARestart`, `TestNoBlockIsReportedSavedIntoADeletedLog`, `TestAFileThatLosesItsNameWhileItIsWrittenLosesNoRecord`
 and `TestACheckpointIsNotMadeOfFilesThatHaveBeenDeleted`.
 The outside check's `deleted-log`, which showed it, passes.
 

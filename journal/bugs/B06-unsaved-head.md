@@ -17,7 +17,7 @@ Refusing to apply an unsaved final block would not have been enough: a block can
 
 ## Tests
 
-`TestAFinalBlockThatWasAppliedButNeverSavedDoesNotBecomeTheHead`, `TestBugACleanStopLeavesAHeadThatWasNeverSaved` and `TestABlockThatBecomesFinalAfterItWasAppliedAndLostIsNotTheHead`. The first two are the cases that showed it, and pass.
+`TestAFinalBlockThatWasAppliedButNeverSavedDoesNotBecomeTheHead`, `TestACleanStopLeavesNoHeadThatWasNeverSaved` and `TestABlockThatBecomesFinalAfterItWasAppliedAndLostIsNotTheHead`. The first two are the cases that showed it, and pass.
 
 ## Cost
 

@@ -19,7 +19,7 @@ Once a node has saved a lost branch's blocks as final under a checkpoint, it has
 
 ## Tests
 
-The first cases pass: `stages.TestARemovedCheckpointDoesNotComeBackAtTheNextStart` and `node.TestBugACheckpointThatWasTakenBackCostsTheHeadAtTheNextStart`.
+The first cases pass: `stages.TestARemovedCheckpointDoesNotComeBackAtTheNextStart` and `node.TestACheckpointThatWasTakenBackDoesNotCostTheHeadAtTheNextStart`.
 `stages.TestACheckpointOnWhichNothingWasBuiltIsForgotten` fails on the old code.
 
 ## Cost

@@ -4,7 +4,7 @@
 
 Found by a test that failed now and then under `-race`.
 
-`sequencer.TestBugABlockThatAFullDiskLostIsNeverHandedOverAgain` failed now and then under `-race`.
+`sequencer.TestABlockThatAFullDiskLostIsHandedOverAgain` failed now and then under `-race`.
 
 ## Cause
 

@@ -25,7 +25,7 @@ With the guide's settings since [B1097](B1097-no-state-at-finalized.md), geth sa
 `TestGethFollowsAgainAfterACrashBeforeItHasSavedAnyState` in `examples/ethereum` starts geth from a copy of its running directory. It was seen to fail with the former settings.
 The real geth was killed five times, 24 blocks apart, and followed again each time. With the former settings it got stuck.
 
-`TestBugAGethThatPrunesFollowsAgainAfterACrashBeforeItHasSavedAnyState` is expected to fail. The Engine API has no call that ends geth's wait.
+`TestAGethThatPrunesFollowsAgainAfterACrashBeforeItHasSavedAnyState` is expected to fail. The Engine API has no call that ends geth's wait.
 
 ## Cost
 

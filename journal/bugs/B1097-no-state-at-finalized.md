@@ -25,7 +25,7 @@ The first fix had `--gcmode archive` alone. geth then reads older states through
 `TestWalletsReadTheFinalStateThoughItIsBelowThoseInMemory` and `TestWalletsReadTheFinalStateAsSoonAsANewGethHasCaughtUp` in `examples/ethereum`. The second was seen to fail with the first fix.
 The real geth answered at `finalized` at once after each of six restarts.
 
-`TestBugWalletsReadTheFinalStateOfAGethThatPrunes` is expected to fail. Such a geth no longer has that state.
+`TestWalletsReadTheFinalStateOfAGethThatPrunes` is expected to fail. Such a geth no longer has that state.
 
 ## Cost
 

@@ -20,7 +20,7 @@ lost blocks above a lagging state, and took a block that a crash had left unsave
 
 ## Tests
 
-`TestBugCheckSaysThatNothingIsDamagedOnceAnyCommandHasEmptiedTheState`, which showed it, `TestAReadOnlyCheckFindsAnyLostFileAndWritesNothing` and `TestAStateThatACrashLeftAtAnUnsavedBlockIsNotDamage`.
+`TestCheckReportsDamageThatAnEarlierCommandHasMet`, which showed it, `TestAReadOnlyCheckFindsAnyLostFileAndWritesNothing` and `TestAStateThatACrashLeftAtAnUnsavedBlockIsNotDamage`.
 
 `TestAnImportRepairsAllOfAGapThatItsFileHas` was changed to expect 800 damaged blocks, not 790. It ruins 1,500 and restores 700, and the check used to miss the ten above finality.
 

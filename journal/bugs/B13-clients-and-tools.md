@@ -22,7 +22,7 @@ Nothing bounded the age of a proved block. Any JSON without an `error` counted a
 
 ## Tests
 
-The first cases pass: `TestBugGetBelievesALiarThatEveryKeyIsAbsent`, `TestACertificateThatAProxyRefusedDoesNotCountAsSubmitted` and `e2e.TestBugAnImportGetsRoundAnEmbeddersRule`.
+The first cases pass: `TestGetDoesNotBelieveALiarThatEveryKeyIsAbsent`, `TestACertificateThatAProxyRefusedDoesNotCountAsSubmitted` and `e2e.TestAnImportDoesNotGetRoundAnEmbeddersRule`.
 Their siblings are `TestGetRefusesAnOldBlockAsTheLatestOrTheFinalized`, `client.TestBlockZeroProvesNothingUnlessItWasAskedFor`, those in `client/nonanswers_test.go`, and `node.TestARuleIsAppliedToBlocksThatWereAppliedWithoutIt`.
 
 ## Cost

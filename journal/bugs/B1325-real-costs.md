@@ -52,9 +52,9 @@ Those use 0.89 of the link, and at least 0.83. But one peer then always leaves 2
 
 ## Tests
 
-`simnet.TestHistoryYieldsToTheTip`, `TestANodeWithoutDatagramsMeasuresItsLinkToo` and `fetch.TestBugAThinNodeFetchesABacklogOfFullBlocksOnce` failed with the measured costs, and pass with their limits unchanged.
+`simnet.TestHistoryYieldsToTheTip`, `TestANodeWithoutDatagramsMeasuresItsLinkToo` and `fetch.TestAThinNodeFetchesABacklogOfFullBlocksOnce` failed with the measured costs, and pass with their limits unchanged.
 
-`swarm.TestBugASlowDiskKeepsANodeOnAThinLinkFromCatchingUpInTime` may fail. `TestANodeWithASlowDiskAndAThinLinkCatchesUpWithinAMinuteMore` and `fetch.TestCommitsOf600MsLeaveAThinLinkEnoughToCatchUp` must pass.
+`swarm.TestANodeWithASlowDiskAndAThinLinkCatchesUpInTime` may fail. `TestANodeWithASlowDiskAndAThinLinkCatchesUpWithinAMinuteMore` and `fetch.TestCommitsOf600MsLeaveAThinLinkEnoughToCatchUp` must pass.
 
 The fetcher's other tests of slow disks keep the time that a commit took in them. With three fsyncs of 200 ms in place of two, two of them miss their limits: the one of 0.87 above, and eight slow peers, which need 83 s for a limit of 78.
 The first is `TestFsyncsOf200MsCostAThinLinkLittleEvenWithMemoryForLessThanABlock`, and is expected to fail.

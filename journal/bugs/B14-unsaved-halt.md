@@ -17,7 +17,7 @@ A clean stop writes the commits that are still queued (`Stages.Close`).
 
 ## Tests
 
-`TestBugAHaltIsReportedBeforeItIsSavedAndACleanStopForgetsIt`, `TestEveryKindOfHaltIsReportedOnlyOnceAPowerCutWouldKeepIt` and `TestACleanStopSavesWhatIsQueued`.
+`TestAHaltThatHasBeenReportedOutlivesACleanStop`, `TestEveryKindOfHaltIsReportedOnlyOnceAPowerCutWouldKeepIt` and `TestACleanStopSavesWhatIsQueued`.
 The outside check's `conflict`, which showed it, passes: 45 stops of 45.
 
 ## Cost

@@ -48,7 +48,7 @@ Both were dropped. They cure a crowd of the test's size, but one of 120 does as 
 
 ## Tests
 
-- `e2e.TestBugASlowCrowdDoesNotKeepAServerFromAQuickPeer` is the case above, on the real server and transport. The quick peers, over UDP and over TCP, now get 15 blocks in 3.6 s.
+- `e2e.TestASlowCrowdDoesNotKeepAServerFromAQuickPeer` is the case above, on the real server and transport. The quick peers, over UDP and over TCP, now get 15 blocks in 3.6 s.
 - `serve.TestACrowdThatTakesAnswersSlowlyDoesNotKeepAQuickPeerFromTheTip`, the first case, passes. Its stand-in has learnt to take excerpts, at the pace at which it takes whole answers.
 - `p2p/excerpt_test.go` sends and recalls excerpts in the stream, the tunnel and datagrams. `serve/excerpt_test.go` holds each kind of answer, a chain that grows or is pruned meanwhile, and cancelling.
 - The herds of B37 pass. Both of 90 peers got all 270 blocks that their links carry. The first had got 173, and on a saturated machine now got 228.

@@ -7,7 +7,7 @@ Kind: behind. Promise: 5: P41, P55, P83.
 The peer is not dropped, and its wait is in proportion to the time that it needs for a block. No share of a finite budget can end that wait.
 The long, short and middle turns below have been replaced by [one queue](../memory-for-answers.md#answers-from-peers), with which the last of their tests passes too.
 But 100 liars that keep to the honest peer's own queue make one that needs 30 s for a block wait for 16 minutes, and the slowest for hours. Pin a peer that can be dialled.
-`TestBugACunningCrowdDoesNotKeepASlowInboundPeerWaiting` allows that crowd the two minutes of the older test, and is expected to fail.
+`TestACunningCrowdDoesNotKeepASlowInboundPeerWaiting` allows that crowd the two minutes of the older test, and is expected to fail.
 
 ## How it showed
 

@@ -21,7 +21,7 @@ Raising the fetcher's least budget for all peers was tried. More peers then shar
 
 ## Tests
 
-`swarm.TestBugASlowDiskKeepsANodeOnAThinLinkFromCatchingUpInTime` runs that seed, and passes. It is marked long. With the chances drawn anew (`Take`), the node had been live in none of 6 runs, and now is in 8 of 8. It keeps 99 to 111 KB/s of the link's 125.
+`swarm.TestANodeWithASlowDiskAndAThinLinkCatchesUpInTime` runs that seed, and passes. It is marked long. With the chances drawn anew (`Take`), the node had been live in none of 6 runs, and now is in 8 of 8. It keeps 99 to 111 KB/s of the link's 125.
 `TestCommitsOf400MsCostAThinLinkLittleEvenWithMemoryForLessThanABlock` measures the rate directly, on four seeds: 0.91 to 0.92 of the link, where it was 0.65. `TestOneBlockInACommitDoesNotPauseDownloadsHoweverLittleTheMemory`.
 
 ## Cost

@@ -18,7 +18,7 @@ A vote lapses after ten seconds. Liars that are half of the connections served w
 
 ## Tests
 
-The first case, `datagram.TestBugALiarThatKeepsConnectingHidesAThinUplinkLongAfterItHasStopped`, failed before and passes. So do the tests of B175, and `lab/steady` ends as it is marked.
+The first case, `datagram.TestALiarThatHasStoppedConnectingSoonCeasesToHideAThinUplink`, failed before and passes. So do the tests of B175, and `lab/steady` ends as it is marked.
 
 ## Cost
 

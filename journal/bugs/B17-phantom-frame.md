@@ -24,7 +24,7 @@ the budget is full, they are judged by age again, and a slow inbound peer may be
 ## Tests
 
 `p2p.TestTwelveBytesFromStrangersDoNotEndAnHonestPeer`, `p2p.TestACrowdThatBeginsAnswersDoesNotEndAnHonestPeer`, those in `p2p/standing_test.go`, and on real processes
-`e2e.TestBugAStrangerCannotKeepANodeFromItsOneHonestPeer`, which was the first case and now passes.
+`e2e.TestAStrangerCannotKeepANodeFromItsOneHonestPeer`, which was the first case and now passes.
 
 **An existing test has changed.** `TestMessagesThatAreBegunAndNeverFinishedStayWithinTheBudget` filled the budget with four bytes a peer, which no longer can. Each now sends 640 KiB. It asserts what it did.
 

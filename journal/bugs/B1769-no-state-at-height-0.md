@@ -18,7 +18,7 @@ None was tried. Nothing is lost or answered wrongly, and a change to those place
 
 ## Tests
 
-`chain.TestBugAChainMayBeginWithAStateAtHeightZero` is expected to fail.
+`chain.TestAChainMayBeginWithAStateAtHeightZero` is expected to fail.
 
 ## Cost
 

@@ -18,7 +18,7 @@ The metrics port also had the full 96 MiB for callers, whatever `--memory` said.
 
 ## Tests
 
-`TestBugIdleCallersOfTheRPCAndMetricsPortsStopTheNode`, which is the first case, passes. `TestCallersLeaveTheDescriptorsThatALargeStateAndPeersNeed` holds the arithmetic; no state of 300 GB has been run.
+`TestIdleCallersOfTheRPCAndMetricsPortsDoNotStopTheNode`, which is the first case, passes. `TestCallersLeaveTheDescriptorsThatALargeStateAndPeersNeed` holds the arithmetic; no state of 300 GB has been run.
 
 ## Cost
 

@@ -47,7 +47,7 @@ An export has format 3, and one of old blocks grows by 310 bytes for each later 
 Someone who did not write the fix read it, above all the error paths of rolling forward, and found no fault there. The real cases were not run again.
 The limit on a stall of finality broke promise 5, and became [B110](B110-head-stops-without-finality.md). Its warning came only once in a process's life, and now comes in each stall.
 
-Two tests had been altered, and are as strict as before. `e2e/empty_blocks_bug_test.go` writes the export's new version.
+Two tests had been altered, and are as strict as before. `e2e/empty_blocks_test.go` writes the export's new version.
 The peer of `internal/stages/harness_test.go` passes over a gap at whose heights its chain has no block. That happens in one test, for a heavier header of a false height.
 The node is right to ask below that header. The peer sent nothing new, took that for an answer, and so looped; the node's head was not held up.
 

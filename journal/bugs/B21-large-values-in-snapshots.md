@@ -20,7 +20,7 @@ It also took the entry as a sample of the state's density, and so asked for ever
 
 ## Tests
 
-The first cases, `node.TestBugASlowHonestPeerCanSupplyAStateOfLargeValues` and `TestBugOneLargeValueDoesNotLetAPeerMakeASnapshotEndless`, now import each byte once, in 9 s and under 1 s.
+The first cases, `node.TestASlowHonestPeerCanSupplyAStateOfLargeValues` and `TestOneLargeValueDoesNotLetAPeerMakeASnapshotEndless`, now import each byte once, in 9 s and under 1 s.
 `fetch.TestLargeValuesAreFetchedAboutOnce` (simulated) and `snapshot.TestAChunkThatAlsoCoversWhatIsImportedIsTaken` fail without the fix.
 
 ## Cost

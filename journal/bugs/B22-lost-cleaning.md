@@ -18,7 +18,7 @@ A branch that is committed does the overdue part itself, in proportion to its di
 
 ## Tests
 
-In the first case, `node.TestBugSupersededAttemptsDoNotFillTheDisk`, the state now stays between 65 and 101 MB.
+In the first case, `node.TestSupersededAttemptsDoNotFillTheDisk`, the state now stays between 65 and 101 MB.
 `state.TestCleaningThatGoesWithASupersededAttemptIsDoneAgain` and `TestCleaningThatGoesWithAReplacedHeadIsDoneAgain` fail without the fix.
 
 ## Cost

@@ -26,7 +26,7 @@ The rota is unchanged, so every peer still gets its turn.
 
 ## Tests
 
-`fetch.TestBugAThinNodeFetchesABacklogOfFullBlocksOnce` is simulated, and fails with each of the five changes undone. Among thin uplinks the node needed about 180 s, and now needs 136. Its link needs 113.
+`fetch.TestAThinNodeFetchesABacklogOfFullBlocksOnce` is simulated, and fails with each of the five changes undone. Among thin uplinks the node needed about 180 s, and now needs 136. Its link needs 113.
 
 The outside check's `herd` was run twice with the whole fix and 36 nodes, on seeds 1 and 2. P42 held in both, with little margin: the last node came at 200 and at 188 s. Runs with only parts of the fix had failed.
 The machine's processors were saturated by other work, which the check says makes a run inconclusive. It was not run with 80 nodes.
@@ -40,12 +40,12 @@ A node with a wide downlink among thin uplinks adds peers for large blocks more 
 ## Review
 
 Someone who did not write the fix tried to break it, and found that junk could keep a late node from turning lean for as long as it came. On a quiet chain that takes a few hundred kbit/s.
-The belief in a backlog now lapses after two minutes, unless verified blocks come at 1.5 times the chain's rate. In `fetch.TestBugJunkDoesNotPassForABacklogForLong`, which is simulated, the node turns lean after 136 s.
+The belief in a backlog now lapses after two minutes, unless verified blocks come at 1.5 times the chain's rate. In `fetch.TestJunkDoesNotPassForABacklogForLong`, which is simulated, the node turns lean after 136 s.
 Without the bound it had not after the test's three minutes. The same rule holds for sites, and was not tested there. 
 **The fix's own test had passed by its seed.** An unrelated change made it fail, as did 21 of 48 runs on 12 seeds. There were two causes, and both are mended.
 
-- An answer was excused only by those that shared the link with it at that moment. So one that was mostly here became overdue when the others ended. In a backlog it now keeps its longest excuse (`fetch.TestBugAnAnswerInABacklogIsNotOverdueBecauseTheOthersHaveEnded`).
-- A link counted as full from half of its estimate, and the estimate of a full link often doubles. It now does from a third (`fetch.TestBugAFullLinkWhoseEstimateHasDoubledCarriesNoCopies`).
+- An answer was excused only by those that shared the link with it at that moment. So one that was mostly here became overdue when the others ended. In a backlog it now keeps its longest excuse (`fetch.TestAnAnswerInABacklogIsNotOverdueBecauseTheOthersHaveEnded`).
+- A link counted as full from half of its estimate, and the estimate of a full link often doubles. It now does from a third (`fetch.TestAFullLinkWhoseEstimateHasDoubledCarriesNoCopies`).
 
 On 24 seeds, all 96 runs then reached the tip in time, in 119 to 145 s. In 13 of them one answer was still taken for overdue, which the test forbids: mostly one that the others had starved for 5 s, or a small one at the end.
 So the test can still fail when its draws change. It has not been altered. The outside check's `herd` was not run again.

@@ -55,9 +55,9 @@ In the three late runs that were traced since, the estimate was at fault. Twice 
 
 ## Tests
 
-`fetch.TestBugDrippersKeepAThinNodeBehindForOverAMinuteAndAHalf` runs thirteen seeds that have failed or come close. Any change of policy draws them anew, so it is marked as one that may fail. Its ten old seeds pass, so seed 117 was added.
+`fetch.TestDrippersKeepNoThinNodeBehindForAMinuteAndAHalf` runs thirteen seeds that have failed or come close. Any change of policy draws them anew, so it is marked as one that may fail. Its ten old seeds pass, so seed 117 was added.
 At most three may fail, and no node may be 45 s behind. Seeds 1067 and 1070 were the two fresh ones that failed. Seeds 53 and 1067 fail now.
-Seed 8806 must pass again, in `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo`. It passed just before those rules too.
+Seed 8806 must pass again, in `TestPromiseFiveHoldsOnThinLinksForOtherSeedsToo`. It passed just before those rules too.
 `TestAPeerThatHoldsABlockBackIsShunnedOnlyOnATightLinkThatAnotherSupplies` has the rule and its limits.
 Each of the three rules for an idle link has a test, which was seen to fail without that rule alone. They drive the fetcher's own decisions, and not a network:
 

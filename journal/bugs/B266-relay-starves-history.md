@@ -24,7 +24,7 @@ One rule, which uses no estimate and overrules all others (`fetch/choke.go`). A 
 
 ## Tests
 
-- `steady.TestBugTheRelayKeepsANodeOnASlowDownlinkFromALargeBlock`, the first case, passes unchanged. `TestANodeWithOnePeerOnASlowDownlinkStaysAtTheTip` demands the tip throughout the last minute, at 16, 24 and 32 kbit/s, with UDP and without. Both are simulated.
+- `steady.TestTheRelayLetsANodeOnASlowDownlinkGetALargeBlock`, the first case, passes unchanged. `TestANodeWithOnePeerOnASlowDownlinkStaysAtTheTip` demands the tip throughout the last minute, at 16, 24 and 32 kbit/s, with UDP and without. Both are simulated.
 - `fetch.TestAPeerThatSendsOnlyChunksKeepsANodeOutOfTheRelayEverMoreSeldom` and `TestANodeThatLeftTheRelayForOneAnswerReturnsIfItsLinkProvesWide` hold the two ways back.
 - Two real processes, behind `tc tbf` at 24 kbit/s with a queue of 1 s, needed a block of 330 KB while small ones came every 2 s. Each was run once, for six minutes:
 

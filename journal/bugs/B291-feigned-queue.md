@@ -22,7 +22,7 @@ Tried, and dropped: a floor without that evidence, which kept a link that had re
 
 ## Tests
 
-`TestLiarsThatFeignAQueueDoNotHaltTheSequencersUplink` in `core` fails on all of its three seeds without the floor. `TestBugAnEstimateThatHasFallenVeryLowRisesAgain` in `datagram` finds 0.26 Mbit/s of 100 without the second rule.
+`TestLiarsThatFeignAQueueDoNotHaltTheSequencersUplink` in `core` fails on all of its three seeds without the floor. `TestAnEstimateThatHasFallenVeryLowRisesAgain` in `datagram` finds 0.26 Mbit/s of 100 without the second rule.
 In the four runs on 30 nodes the worst lag is now 0.6 s, and in three with liars that add only 90 ms, 0.8 s. The first case has 0.5 s, against 0.3 with the same nodes not lying. All of this is simulated.
 
 Not tried: liars that choose their moments, that really hold their reports back, or that claim losses, which [the threat model](../attack-catalogue.md#what-is-not-defended) still lists.

@@ -18,7 +18,7 @@ The node must have been late for 1.5 s, and be fetching less than the chain's ra
 
 ## Tests
 
-`fetch.TestBugAShortOutageDoesNotTakeANodeWithoutUDPOutOfTheRelay` fails without the fix.
+`fetch.TestAShortOutageDoesNotTakeANodeWithoutUDPOutOfTheRelay` fails without the fix.
 In the first case, run again, one node turned lean after the outage, and two had before it by B41's rule of 20 s. The median lag was 0.24 s where it was 0.48, the p99 2.0 s, and the worst 5.3 s, at one of those two.
 With an outage of 18 s, two nodes turned lean in all.
 

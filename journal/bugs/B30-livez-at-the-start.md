@@ -19,7 +19,7 @@ SIGTERM needed no change: `tessel node` does not wait for a start that is under 
 
 ## Tests
 
-`TestBugLivezDoesNotAnswerWhileANodeReplaysItsBlocks`, which is the first case, passes. `TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead` holds the node at its first file.
+`TestLivezAnswersWhileANodeReplaysItsBlocks`, which is the first case, passes. `TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead` holds the node at its first file.
 The outside check's `starts`, which sends SIGTERM at any instant of 1,881 starts, passes.
 
 ## Cost

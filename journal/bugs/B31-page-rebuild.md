@@ -20,7 +20,7 @@ The few pages that were the tip during a long catch-up still have records in eve
 
 ## Tests
 
-`TestBugNoBlockIsSavedWhileOneDamagedPageIsRebuiltFromTheWholeArchive` and `TestBugEveryLostPageIsRebuiltByAScanOfItsOwn`, which showed it, and the four in `rebuild_test.go`.
+`TestBlocksAreSavedWhileADamagedPageIsRebuilt` and `TestLostPagesAreRebuiltWithoutAScanEach`, which showed it, and the four in `rebuild_test.go`.
 
 The real case was run again, once, at `33dbbd27`: an archive of 9 million blocks from `lab/longchain`, with 2,198 pages and 70 logs, in a warm page cache, and a new block every 2 s.
 With one page damaged, and then ten, each block in them was served within 0.1 s, and the head never stood for over 2.02 s. SIGTERM took 0.06 s, but every rebuild had ended before it came.

@@ -14,4 +14,4 @@ The manifest lists how long each file must be, and its copy is appended after th
 
 ## Tests
 
-`statedb.TestBugACutIntoTheLoggedCopyOfTheManifestIsNotReported`.
+`statedb.TestACutIntoTheLoggedCopyOfTheManifestIsReported`.

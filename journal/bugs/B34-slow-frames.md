@@ -16,7 +16,7 @@ Before anything is decoded, the frames and blocks are counted from their headers
 
 ## Tests
 
-`wire.TestBugACompressedAnswerCostsEightTimesAPlainOneAtMost`, the first case, now passes. `wire/blocks_test.go` shows that frames count too, and that the node's own answers stay within the limit.
+`wire.TestACompressedAnswerCostsEightTimesAPlainOneAtMost`, the first case, now passes. `wire/blocks_test.go` shows that frames count too, and that the node's own answers stay within the limit.
 
 ## Cost
 

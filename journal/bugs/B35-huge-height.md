@@ -16,7 +16,7 @@ They pass over the stretches in which nothing is saved and nothing has to be, an
 
 ## Tests
 
-`TestBugOneInvalidHeaderWithAHugeHeightHangsCheckAndUnwind`, which showed it, and `TestCheckAndUnwindPassOverHeightsAtWhichNothingIsSaved`.
+`TestCheckAndUnwindEndBesideAnInvalidHeaderWithAHugeHeight`, which showed it, and `TestCheckAndUnwindPassOverHeightsAtWhichNothingIsSaved`.
 
 ## Cost
 

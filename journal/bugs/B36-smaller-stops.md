@@ -33,11 +33,11 @@ Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
 
 ## Tests
 
-In the same order: `TestBugANodeDiesWhenTheReaderOfItsLogHasGone`; `TestBugANodeWhoseScrubHasFoundDamageStopsCleanly`, `TestBugStoppingAfterTheScrubFoundDamageIsAFailure` and `TestBugSIGTERMAfterTheScrubHasFoundDamageExitsWithZero`;
-`TestBugEmbeddingANodePublishesPprofOnTheDefaultMux`; `TestBugOneProgramCanStartTwoNodesOnOneDirectory` and `TestAJournalIsLockedUnderAnyOfItsNames`; `TestANodeOnAMachineWithoutAddressesStillHasOne`; `TestTheKeyFileIsPrivateFromTheMomentThatItIsMade`.
+In the same order: `TestANodeOutlivesTheReaderOfItsLog`; `TestANodeWhoseScrubHasFoundDamageStopsCleanly`, `TestStoppingAfterTheScrubFoundDamageIsNoFailure` and `TestSIGTERMAfterTheScrubHasFoundDamageExitsWithZero`;
+`TestEmbeddingANodePublishesNothingOnTheDefaultMux`; `TestOneProgramCannotStartTwoNodesOnOneDirectory` and `TestAJournalIsLockedUnderAnyOfItsNames`; `TestANodeOnAMachineWithoutAddressesStillHasOne`; `TestTheKeyFileIsPrivateFromTheMomentThatItIsMade`.
 The outside check's `scrub-stop` passes. In an empty network namespace the old program panics, and the new one runs and stops with 0.
 
-`TestBugSIGTERMAfterTheScrubHasFoundDamageExitsWithZero` was altered, as it could never pass: it started a second process, but went on watching the first, which had ended. It now watches the second, and still fails on the old program.
+`TestSIGTERMAfterTheScrubHasFoundDamageExitsWithZero` was altered, as it could never pass: it started a second process, but went on watching the first, which had ended. It now watches the second, and still fails on the old program.
 
 ## Cost
 

@@ -22,7 +22,7 @@ Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
 
 ## Tests
 
-The first cases, `e2e.TestBugADamagedSpillIsWrittenAgainAndDoesNotStopTheNode` and `state.TestBugASoundStateLooksDamagedOnceItsLogHasGrownTo52Bits`, now pass.
+The first cases, `e2e.TestADamagedSpillIsWrittenAgainAndDoesNotStopTheNode` and `state.TestBugASoundStateLooksDamagedOnceItsLogHasGrownTo52Bits`, now pass.
 `TestTheLogIsCleanedAndKeptWholeWhileItsEpochsWrap` and `TestALogThatHasUsedUpItsOffsetsStopsWithoutLookingDamaged` are new.
 
 ## Cost

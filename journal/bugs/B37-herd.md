@@ -23,7 +23,7 @@ The last two have since given way to a reserve for each peer, with which nobody 
 
 ## Tests
 
-`e2e.TestBugAnHonestHerdIsNotDropped`, the first case, now passes: nobody is dropped, and 173 blocks arrive. So does `e2e.TestBugAHerdOfRealNodesIsNotDropped`, with 90 real nodes.
+`e2e.TestAnHonestHerdIsNotDropped`, the first case, now passes: nobody is dropped, and 173 blocks arrive. So does `e2e.TestAHerdOfRealNodesIsNotDropped`, with 90 real nodes.
 Left running for 120 s, those got 583 blocks, and each got some. `e2e.TestAHerdThatSharesAThinUplinkIsNotDropped` holds the case in which the server's uplink is what is slow.
 `serve/room_test.go` and the last three tests of `p2p/standing_test.go` hold the parts.
 

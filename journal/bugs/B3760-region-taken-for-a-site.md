@@ -60,5 +60,5 @@ The 1.4 s that remain are the time that the backlog takes to show. To avoid them
 
 ## Tests
 
-`TestBugARegionThatOnceSawAQueueKeepsUpWhenTheSequencerMoves` in `lab/steady` tries seeds until one fails, and is expected to find one. Six of the first twelve do.
+`TestARegionThatOnceSawAQueueKeepsUpWhenTheSequencerMoves` in `lab/steady` tries seeds until one fails, and is expected to find one. Six of the first twelve do.
 That run must stay within [a bound](../bounds-on-open-stalls.md): a mean lag of 1.2 s, a worst of 16 s, and refusals for 9% of the time. The six had at most 0.7 s, 11.2 s and 5.4%.

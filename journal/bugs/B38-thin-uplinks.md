@@ -47,7 +47,7 @@ and more feeders, nearer feeders, other horizons for invitations, and turning le
 
 ## Tests
 
-In `lab/steady`, `TestNodesReachTheTipAndStayThereOnThinUplinks`, `TestNodesReachTheTipAndStayThereOnAQuickChain` and `TestNodesReachTheTipAndStayThereAmongFewListeners` have the first cases, and `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo` passes. The unit tests of these rules were deleted with the modes.
+In `lab/steady`, `TestNodesReachTheTipAndStayThereOnThinUplinks`, `TestNodesReachTheTipAndStayThereOnAQuickChain` and `TestNodesReachTheTipAndStayThereAmongFewListeners` have the first cases, and `TestPromiseFiveHoldsOnThinLinksForOtherSeedsToo` passes. The unit tests of these rules were deleted with the modes.
 The outside check's `clumps` passes on 39 real processes, in one run at `7e532639`: all were at the tip by 51 s, and the worst lag in the last third was 2.8 s.
 
 Simulated, with the worst lag in the last minute. The limit is 6 s, and a node may begin to refuse from about 5.4. No rule was tuned on the seeds from 101.

@@ -79,9 +79,9 @@ Left to try: let an operator state the link's width, so that the node need not g
 These show what is left, and are expected to fail. The first three passed with the rule of one supplier.
 
 - `fetch.TestCopiesDoNotKeepABlockFromCrossingAVeryThinLink`
-- `steady.TestBugUpkeepKeepsANodeOnASlowDownlinkAmongManyPeersFromALargeBlock`
+- `steady.TestUpkeepLetsANodeOnASlowDownlinkAmongManyPeersGetALargeBlock`
 - `steady.TestItsOwnDialsDoNotKeepANodeOnASlowDownlinkFromEveryPeer`
-- `steady.TestBugUpkeepLeavesANodeOnASlowDownlinkTooLittleToCatchUp`
+- `steady.TestUpkeepLeavesANodeOnASlowDownlinkEnoughToCatchUp`
 
 In the last three no other node may be late, and no other promise broken. `fetch.TestCopiesDoNotKeepABlockFromCrossingAThinLink` is the first on 192 kbit/s, and must pass.
 

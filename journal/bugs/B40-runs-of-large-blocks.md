@@ -71,7 +71,7 @@ Two rules for a node that only fetches over a tight downlink were tried on seeds
 In `lab/steady`, `TestNodesReachTheTipAndStayThereInBursts`, `TestNodesReachTheTipAndStayThereOnFullDownlinks` and `TestNodesReachTheTipAndStayThereOnDownlinksTooThinForChunks` may fail, within [bounds](../bounds-on-open-stalls.md). With the first fix, on four seeds of `bursts`, simulated, 28 to 49 nodes failed; they were live for 91 to 96% of the time, and at worst 7.9 to 9.4 s behind.
 World 9018 on 60 nodes was live for 60% of the time and up to 38 s behind, and 610018 on 40 nodes for 69% and up to 52 s, in one run each.
 
-The rule also cures a thin network whose publisher was cut off, which `TestBugPromiseFiveHoldsOnThinLinksForOtherSeedsToo` holds.
+The rule also cures a thin network whose publisher was cut off, which `TestPromiseFiveHoldsOnThinLinksForOtherSeedsToo` holds.
 
 ## Cost
 

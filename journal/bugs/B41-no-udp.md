@@ -40,10 +40,10 @@ Simulated, with the worst lag in the last minute:
 World 9041 may fail in `TestNodesOfWorld9041ReachTheTipAndStayThere`, by one node at 6.1 to 7.7 s, where six were up to 16 s behind. That node's uplink falls from 57 Mbit/s to 1.9, and to 0.09 for 1.1 s in every 2.8.
 
 Since B780 and [B781](B781-answers-behind-chunks.md), `no-udp-large` was 1.6 to 2.8 s behind in three draws of six, and in the others one node was still catching up.
-`TestBugNodesWithoutUDPStayAtTheTipWhenTheirDownlinksNarrow` may fail, by 6 to 8 s. It is world 770098 in small: a node in the relay cannot see that its downlink is full, so it leaves only when it is over 4 s late.
+`TestNodesWithoutUDPStayAtTheTipWhenTheirDownlinksNarrow` may fail, by 6 to 8 s. It is world 770098 in small: a node in the relay cannot see that its downlink is full, so it leaves only when it is over 4 s late.
 Worlds 770020 and 770031 have the runs of large blocks. There a far feeder takes 3 to 8 s over one block, the near ones are too busy to invite, and a node that turned lean at its start does not return.
 
-That is most of what still fails in worlds 770018, 770058 and 770097, and a third in 770001. `TestBugNodesWithoutUDPStayAtTheTipInRunsOfLargeBlocks` has it in small, and is expected to fail: all six such nodes did in three takes, by 11 to 16 s.
+That is most of what still fails in worlds 770018, 770058 and 770097, and a third in 770001. `TestNodesWithoutUDPStayAtTheTipInRunsOfLargeBlocks` has it in small, and is expected to fail: all six such nodes did in three takes, by 11 to 16 s.
 A lean node sends too little to show its uplink, which it must do to return. In 770097 eight far feeders brought two nodes 4 Mbit/s of a chain of 5.3, and in 770008 on 30 nodes one got 30 of 62.
 Tried, in single runs, and dropped: one return without that proof, which helped one node of three in 770001 on 60 nodes; and B40's rule for these nodes too, with which 27 nodes of `bursts` failed in place of 16, though by 12 s in place of 18.
 

@@ -26,7 +26,7 @@ A turn is for one peer, so honest peers that reach that pace only together are s
 ## Tests
 
 `TestPeersThatRefuseSlowlyAndDialAgainHideNoKindOfData` covers all three kinds of data, and two more tests beside it hold the order of turns. The cases that first showed the bug, `TestPeersThatRefuseHeadersSlowlyDoNotHideTheHonestOnes`,
-`TestPeersThatRefuseABlockSlowlyAndDialAgainDoNotHideTheHonestOnes` and, on real nodes, `TestBugRealPeersThatRefuseHeadersSlowlyHideAnHonestArchive`, now pass.
+`TestPeersThatRefuseABlockSlowlyAndDialAgainDoNotHideTheHonestOnes` and, on real nodes, `TestRealPeersThatRefuseHeadersSlowlyDoNotHideAnHonestArchive`, now pass.
 
 ## Cost
 

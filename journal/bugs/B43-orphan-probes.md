@@ -19,7 +19,7 @@ Each loose header was a gap, however light. A peer that lacked the branch answer
 ## Tests
 
 `TestAReplayedHeaderThatIsLighterThanTheHeadCausesNoRequest` holds the first part, and `TestHeavyHeadersThatNobodyCanLinkCostLittle` the others.
-The first cases, `TestBugOneReplayedHeaderOfALostBranchIsNotProbedForEver` and `TestBugReplayedHeadersOfALostBranchDoNotStopTheDownload`, now pass.
+The first cases, `TestOneReplayedHeaderOfALostBranchIsNotProbedForEver` and `TestReplayedHeadersOfALostBranchDoNotStopTheDownload`, now pass.
 
 ## Cost
 

@@ -21,7 +21,7 @@ Only reports have changed. Nothing that decides when a node answers reads them.
 
 ## Tests
 
-`TestTheLossOfTheTailOrOfTheWholeStateIsReported`, and a check that was added to `TestBugANodeWhoseScrubHasFoundDamageStopsCleanly`, fail without the fix.
+`TestTheLossOfTheTailOrOfTheWholeStateIsReported`, and a check that was added to `TestANodeWhoseScrubHasFoundDamageStopsCleanly`, fail without the fix.
 `TestAStateThatAPowerCutLeavesEmptyIsNotReportedAsMissing` guards against a false alarm, as do the storms of the outside check, which fail if `damaged-data` is logged on a sound disk.
 The tester's script failed in all three cases before the fix, and passes.
 

@@ -16,7 +16,7 @@ The fetcher keeps each peer's last claim, and offers them all to the stages agai
 
 ## Tests
 
-The first cases, `TestBugAfterFinalityRulesOutItsHeadANodeNeverLearnsItsPeersLighterTip` on real nodes and `TestAHeavyBlockThatLostDoesNotHideTheTipThatAnHonestPeerOffers`, hold one part each, and now pass. So does the outside check's `lighter-tip` (one run).
+The first cases, `TestAfterFinalityRulesOutItsHeadANodeLearnsItsPeersLighterTip` on real nodes and `TestAHeavyBlockThatLostDoesNotHideTheTipThatAnHonestPeerOffers`, hold one part each, and now pass. So does the outside check's `lighter-tip` (one run).
 
 ## Cost
 

@@ -28,7 +28,7 @@ A liar that wants to keep a node now has to send it blocks at 1.25 times the cha
 ## Tests
 
 The first cases pass: `TestAPeerThatServesAnOldSnapshotFirstCannotStrandANewNode`, `TestAPeerThatDripsOldBlocksCannotHoldASnapshotUp`, `TestAPeerThatDripsOldBlocksDoesNotKeepANodeAtAnOldState`,
-`node.TestBugANodeBegunAtACheckpointIsStuckBesideAPeerFromWhichAnEmptyDiskSyncs`, which is a long test, and the outside check's `no-holder`.
+`node.TestANodeBegunAtACheckpointSyncsFromAnyPeerFromWhichAnEmptyDiskDoes`, which is a long test, and the outside check's `no-holder`.
 `internal/stages/checkpoint_test.go` has tests of the outage, the longer wait and the restart.
 `internal/stages/skip_test.go` has those of the sample: three nodes and a snapshot that must skip, and four nodes that must not. Their links are simulated.
 

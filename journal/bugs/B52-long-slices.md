@@ -18,7 +18,7 @@ If damage has cut a hole in the series, the shorter side takes ordinary spans as
 ## Tests
 
 `TestAStatusOffersExactlyTheBlocksOfALongSlice` and `TestAbsurdSlicesNeverNameALowerHeight`. The first cases, `TestPrunedNodesOfferTheirSlicesAfterTwelveMillionBlocks` and,
-on real nodes, `TestBugANewNodeNeverAsksForSlicesThatDoNotFitAStatus`, now pass.
+on real nodes, `TestANewNodeFindsSlicesThatDoNotFitAStatus`, now pass.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A request for 2,048 blocks takes 90 KB, and the fetcher opened up to 48 in one t
 
 ## Tests
 
-`e2e.TestBugCatchingUpOnEmptyBlocksDropsNoHonestPeer`, the first case, and `node.TestBugANodeThatFetchesSmallBlocksDropsItsOnlyHonestPeer` now pass.
+`e2e.TestCatchingUpOnEmptyBlocksDropsNoHonestPeer`, the first case, and `node.TestANodeThatFetchesSmallBlocksKeepsItsOnlyHonestPeer` now pass.
 
 ## Cost
 

@@ -23,7 +23,7 @@ Found by the search for bugs at `f1f1ff0`, with which this round of fixes began.
 
 ## Tests
 
-The first cases now pass: `datagram.TestBugALinkFallsBackWhenOnlyTheWayBackLosesDatagrams`, `datagram.TestBugHistoryResumesAfterALossAndAPause`, and on real sockets
+The first cases now pass: `datagram.TestALinkFallsBackWhenOnlyTheWayBackLosesDatagrams`, `datagram.TestHistoryResumesAfterALossAndAPause`, and on real sockets
 `p2p.TestHistoryArrivesWhenOnlyTheWayBackLosesDatagrams`. `p2p/dead_flows_test.go` holds the last part. No real firewall was tried.
 
 ## Cost

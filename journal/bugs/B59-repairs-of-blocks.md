@@ -23,7 +23,7 @@ A start also lists the payloads that have no header (`Store.Headless`), and such
 
 The first case, `TestACheckpointedNodeThatLosesItsBlocksKeepsItsSoundState`, passes.
 `TestANodeThatLosesItsBlocksKeepsItsStateUnderANewerCheckpoint` and `TestAReplayedStateOutlivesItsBlocksThoughTheOldHeadersAreSlowToCome` fail without the fix.
-The other two cases, `TestADamagedHeaderDoesNotCostItsSoundPayload` and `TestBugSwappedLogsOfOneLengthAreLost`, pass too.
+The other two cases, `TestADamagedHeaderDoesNotCostItsSoundPayload` and `TestSwappedLogsOfOneLengthAreKept`, pass too.
 
 ## Cost
 

@@ -16,7 +16,7 @@ That file, which is now `blocks.tail`, is synced after the log and before the co
 
 ## Tests
 
-`TestBugALossInTheNewestLogAfterAPowerCutIsNotReported`, which showed it, passes.
+`TestALossInTheNewestLogAfterAPowerCutIsReported`, which showed it, passes.
 
 An existing test held a commit to one fsync, and had to change. It is now `TestACommitIsOneFsyncOfTheLogAndOneOfTheTailAndEachByteIsWrittenAboutOnce`, and requires exactly those two, in that order.
 

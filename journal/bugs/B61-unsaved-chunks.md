@@ -96,8 +96,8 @@ with fsyncs of 0.2, 0.5 and 2 s, against a bound of about 550 KB. The nodes rece
 
 ## Tests
 
-`TestBugAtMostTwoSecondsOfChunksAreUnsaved`, which showed it, now measures 0.8 to 1.2 s (four runs, on a disk in memory). It takes half a minute, so it is marked long. It also passes the genesis to the state, which that now needs; its limit is the same.
-`TestBugAtMostTwoSecondsOfBlocksAreUnsavedThoughAPeerHasJustSlowedDown` now measures 1.8 s. `TestAtMostTwoSecondsOfAWideLinkAreUnsavedHoweverSlowTheDisk` measures 1.2 to 1.6 s, with fsyncs of up to 4 s.
+`TestAtMostTwoSecondsOfChunksAreUnsaved`, which showed it, now measures 0.8 to 1.2 s (four runs, on a disk in memory). It takes half a minute, so it is marked long. It also passes the genesis to the state, which that now needs; its limit is the same.
+`TestAtMostTwoSecondsOfBlocksAreUnsavedThoughAPeerHasJustSlowedDown` now measures 1.8 s. `TestAtMostTwoSecondsOfAWideLinkAreUnsavedHoweverSlowTheDisk` measures 1.2 to 1.6 s, with fsyncs of up to 4 s.
 `TestAPauseWithdrawsTheBlocksThatASlowedPeerHasYetToSend`, `TestPeersAreNotBlamedForWhatASlowDiskWithdraws`, `TestPausesDoNotKeepASlowPeerFromEverFinishingAnAnswer`, `TestTheTimeThatABlockWaitedForAnEarlierCommitCountsAsUnsaved`.
 
 `TestAtMostOneMoreBlockFromEachPeerIsUnsavedOnAThinLink` pins the limit, for three sizes of block and commits of 0.6 to 8 s, and fails without that rule. It took the place of an expected failure, which asked for 2 s alone in its first case.

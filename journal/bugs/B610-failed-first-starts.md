@@ -22,7 +22,7 @@ A store that has lost all but `FORMAT` is told from it by its state, or by its s
 
 ## Tests
 
-`blockstore.TestBugTwoFailedFirstStartsAreNotTakenForDamage` failed before, and so did `TestNoTwoCrashesInTheFirstStartsAreTakenForDamage`, which cuts two starts at every pair of fsyncs. The outside check's `full-first-starts` now passes.
+`blockstore.TestTwoFailedFirstStartsAreNotTakenForDamage` failed before, and so did `TestNoTwoCrashesInTheFirstStartsAreTakenForDamage`, which cuts two starts at every pair of fsyncs. The outside check's `full-first-starts` now passes.
 
 ## Cost
 

@@ -18,7 +18,7 @@ from the head down, a page at a time. It ends when the list's first block is fou
 
 ## Tests
 
-`TestBugAfterASkipAFollowerCannotResumeAtBlocksThatAreRetained`, and `TestResumingDoesNotSearchAllOfHistoryForEachUnknownHash`, which counts searches. The outside check's `resume-skipped` passes.
+`TestAfterASkipAFollowerResumesAtBlocksThatAreRetained`, and `TestResumingDoesNotSearchAllOfHistoryForEachUnknownHash`, which counts searches. The outside check's `resume-skipped` passes.
 On a real archive of 9 million blocks (`33dbbd27`), 900 unknown hashes and then a known one were accepted in 0.41 s just after a start, and in 0.01 to 0.02 s five times after that.
 
 ## Cost

@@ -27,7 +27,7 @@ The last column. Two excuses remain, because the contract makes them: a loss tha
 
 ## Tests
 
-`TestBugANodeThatHangsUntilTheEndOfTheRunIsCaught` and `TestBugANodeThatSavesHeadersButNeverABlockIsStuck` are the first cases, and pass.
+`TestBugANodeThatHangsUntilTheEndOfTheRunIsCaught` and `TestANodeThatSavesHeadersButNeverABlockIsStuck` are the first cases, and pass.
 The others are four new cases of `TestDoctoredRecordsAreCaught`, `TestAProgramThatIgnoresSIGTERMDoesNotHangTheAudit`, two stories about probes in `TestStories`,
 and `TestALiveNodeThatKeepsPaceButNeverReachesTheTipFailsTheRun`. The sweep's deadline and the two narrower excuses for copied files have no test of their own.
 

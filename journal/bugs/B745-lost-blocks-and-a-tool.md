@@ -18,7 +18,7 @@ The first is cured by [B744](B744-tools-delete-the-remains.md). An import now lo
 
 ## Tests
 
-`offline.TestAnImportKeepsAFetchedStateWhoseBlocksAreLost`, `offline.TestAnotherGenesisChangesNothingWhereTheBlocksAreLost` and `e2e.TestBugWithTheBlocksLostNeitherAnImportNorAnotherGenesisHarmsWhatIsLeft`. The tester's three cases pass on real processes.
+`offline.TestAnImportKeepsAFetchedStateWhoseBlocksAreLost`, `offline.TestAnotherGenesisChangesNothingWhereTheBlocksAreLost` and `e2e.TestWithTheBlocksLostNeitherAnImportNorAnotherGenesisHarmsWhatIsLeft`. The tester's three cases pass on real processes.
 
 ## Cost
 

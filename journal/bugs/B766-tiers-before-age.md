@@ -19,7 +19,7 @@ Tried, and dropped: pulling a segment that later ones have overtaken. Up to half
 
 ## Tests
 
-`TestBugAPeerThatItsCreditHoldsBackIsSentItsOldestChunksFirst` and `TestChunksThatTradePlacesLeaveEachTierItsNumber` in `datagram`.
+`TestAPeerThatItsCreditHoldsBackIsSentItsOldestChunksFirst` and `TestChunksThatTradePlacesLeaveEachTierItsNumber` in `datagram`.
 In `scenarios/thin/runs-fill-downlinks.yaml` the worst lag of the median node fell from 4.8 s to 3.3 (one run each).
 
 ## Cost

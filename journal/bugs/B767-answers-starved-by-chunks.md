@@ -20,7 +20,7 @@ Tried, and dropped: not asking the peer to yield, and nothing else, which left n
 
 ## Tests
 
-`TestBugChunksThatFillADownlinkLeaveRoomForAnUrgentAnswer` in `lab/simnet`. There the answer has 4.7 of 15 Mbit/s, and 0.7 without the smaller shares.
+`TestChunksThatFillADownlinkLeaveRoomForAnUrgentAnswer` in `lab/simnet`. There the answer has 4.7 of 15 Mbit/s, and 0.7 without the smaller shares.
 
 ## Cost
 

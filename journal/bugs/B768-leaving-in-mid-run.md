@@ -20,7 +20,7 @@ Tried, and dropped: forgetting the hold-off after such a return, which gained no
 
 ## Tests
 
-`TestBugANodeDoesNotLeaveTheRelayInARunThatQueuesAtItsDownlink` and `TestARunKeepsNoNodeInARelayThatDoesNotDeliverIt` in `fetch`.
+`TestANodeDoesNotLeaveTheRelayInARunThatQueuesAtItsDownlink` and `TestARunKeepsNoNodeInARelayThatDoesNotDeliverIt` in `fetch`.
 In four takes of `scenarios/thin/runs-fill-downlinks.yaml`, 7 to 10 of its 22 thin nodes failed without this rule. With it two takes passed, and in the others one node failed, by 9 to 10 s. That is left of [B40](B40-runs-of-large-blocks.md).
 
 ## Cost

@@ -16,7 +16,7 @@ While it has most of the blocks above its head, it waits until it is 15 s late, 
 
 ## Tests
 
-`TestBugANodeWithoutUDPStaysInAWorkingRelayWhileOneOldBlockIsSlowToCome` in `fetch`. In four takes the worst lag of `far-streams-large` was 0.5 to 7.6 s and is 0.5, and that of `no-udp-heavy` was 1.5 to 1.9 s and is 0.4 to 1.1.
+`TestANodeWithoutUDPStaysInAWorkingRelayWhileOneOldBlockIsSlowToCome` in `fetch`. In four takes the worst lag of `far-streams-large` was 0.5 to 7.6 s and is 0.5, and that of `no-udp-heavy` was 1.5 to 1.9 s and is 0.4 to 1.1.
 
 ## Cost
 

@@ -32,7 +32,7 @@ Tried, and dropped: more feeders, one request at a time for each, and a wider li
 
 ## Tests
 
-`TestBugNodesWithoutUDPStayAtTheTipOfAHeavyChain` in `lab/steady` has `far-streams`, `far-streams-large` and `far-streams-runs`. Before the fix all five such nodes failed in each, by 21 to 34 s.
+`TestNodesWithoutUDPStayAtTheTipOfAHeavyChain` in `lab/steady` has `far-streams`, `far-streams-large` and `far-streams-runs`. Before the fix all five such nodes failed in each, by 21 to 34 s.
 In other draws the worst lag is now 0.4 to 0.6 s in the second (six draws), and 2.2 to 2.7 s in the third (three). `streams_test.go` in `fetch` has the rules for large blocks.
 One case of `TestANodeWithoutUDPTurnsLeanAsSoonAsItIsLate` held that a late node with large blocks and a wide uplink stays in the relay, and now holds the opposite.
 The order, the near feeders, the wait and the second request have no test of their own.

@@ -22,8 +22,8 @@ Tried, and dropped: the same for answers in datagrams, which gained nothing clea
 
 ## Tests
 
-`no-udp-heavy` in `TestBugNodesWithoutUDPStayAtTheTipOfAHeavyChain` was 23 s behind, and is 0.4 to 1.3 s behind in five draws. World 770010 passes.
-`TestBugAnUrgentAnswerIsNotAskedToYieldToTheTip` in `datagram`, and `TestBugThinUplinksDoNotKeepALateNodeWithoutUDPInTheRelay` and `TestOnlyTheStreamThatOwesTheNextBlockIsUrgent` in `fetch`, fail without the fix.
+`no-udp-heavy` in `TestNodesWithoutUDPStayAtTheTipOfAHeavyChain` was 23 s behind, and is 0.4 to 1.3 s behind in five draws. World 770010 passes.
+`TestAnUrgentAnswerIsNotAskedToYieldToTheTip` in `datagram`, and `TestBugThinUplinksDoNotKeepALateNodeWithoutUDPInTheRelay` and `TestOnlyTheStreamThatOwesTheNextBlockIsUrgent` in `fetch`, fail without the fix.
 
 ## Cost
 

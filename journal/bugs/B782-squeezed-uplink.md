@@ -50,7 +50,7 @@ The two got no block from the start of the squeeze, before they had lost most of
 
 ## Tests
 
-`TestBugNodesStayAtTheTipWhileTheirUplinksAreSqueezed` in `lab/steady` is expected to fail.
+`TestNodesStayAtTheTipWhileTheirUplinksAreSqueezed` in `lab/steady` is expected to fail.
 
 ## Cost
 

@@ -28,7 +28,7 @@ The first version also forgave looks that were under way or had ended in a trial
 
 `peerset.TestARestartedNodeRejoinsItsOnlyPeerAtOnce` and `TestFeelersDoNotKeepANodeThatIsBackFromAnEmptySlot` fail without the fix, on 79 of their 80 seeds. Two more in `rejoin_test.go` hold that a look wins no slot, and that a full bootstrap is not asked more often.
 
-`sequencer.TestBugARestartedNodeRejoinsItsOnlyPeerInTimeToSign` has the first case on real nodes in one process. It has lost its mark, and passed in 10 of 10 runs.
+`sequencer.TestARestartedNodeRejoinsItsOnlyPeerInTimeToSign` has the first case on real nodes in one process. It has lost its mark, and passed in 10 of 10 runs.
 
 ## Cost
 

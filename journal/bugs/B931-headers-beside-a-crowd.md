@@ -46,7 +46,7 @@ So that only moves the limit, and has every small node read 32 times as many pag
 `node.TestTheBudgetsTogetherFitUnderTheLimitOnTheHeap` now counts the headers. `stages.TestTheHeadersOfLongRivalChainsFitTheirBudget` measures them: 6.4 MiB of 8.
 The outside check's `many-rivals` is the third row with the crowd of `crowds`, and not the harder one. It took 143 MiB before the crowd, and 183 and 196 with it, in two runs. CI runs it with branches of 2,048 blocks. The last row was not run again.
 
-A page that is in use holds every branch, so the second cause remains. In `stages.TestBugTheHeadersOfManyRivalsInOnePageFitTheirBudget`, which is expected to fail, 80 branches of 500 blocks take 22 MiB of 8.
+A page that is in use holds every branch, so the second cause remains. In `stages.TestTheHeadersOfManyRivalsInOnePageFitTheirBudget`, which is expected to fail, 80 branches of 500 blocks take 22 MiB of 8.
 By that rate, the last row's blocks in a thousand such branches would still take a node past its bound.
 
 ## Cost

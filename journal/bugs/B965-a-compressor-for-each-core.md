@@ -15,7 +15,7 @@ There are four, which hold 34 MiB. What they write is the same.
 
 ## Tests
 
-`segment.TestBugTheCompressorsMemoryGrowsWithTheCores` measures the heap, and fails without the fix.
+`segment.TestTheCompressorsMemoryDoesNotGrowWithTheCores` measures the heap, and fails without the fix.
 
 ## Cost
 

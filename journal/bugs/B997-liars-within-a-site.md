@@ -44,4 +44,4 @@ What is left is the wait before each pull across the link, which is over 2 s on 
 
 ## Tests
 
-`TestBugLiarsWithinASiteDoNotKeepItBehind` in `lab/steady` is expected to miss the scenario's limit on some of six seeds, and must stay within [a bound](../bounds-on-open-stalls.md). `relay.TestAPullAcrossASharedLinkIsDeclinedOnlyWhileThatHasAQueue` has the fix.
+`TestLiarsWithinASiteDoNotKeepItBehind` in `lab/steady` is expected to miss the scenario's limit on some of six seeds, and must stay within [a bound](../bounds-on-open-stalls.md). `relay.TestAPullAcrossASharedLinkIsDeclinedOnlyWhileThatHasAQueue` has the fix.

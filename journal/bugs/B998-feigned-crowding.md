@@ -30,5 +30,5 @@ Liars that go on delivering old blocks can still slow the feelers for two minute
 
 ## Tests
 
-`TestBugAFeignedQueueDoesNotStopTheSearchForAnHonestPeer` in `lab/steady` failed with 2 dials in 8 s, and passes unchanged. `peerset.TestPeersThatDeliverNothingCannotStopTheSearchByReportingAQueue` has the rule.
+`TestAFeignedQueueDoesNotStopTheSearchForAnHonestPeer` in `lab/steady` failed with 2 dials in 8 s, and passes unchanged. `peerset.TestPeersThatDeliverNothingCannotStopTheSearchByReportingAQueue` has the rule.
 `peerset.TestAFullLinkSlowsTheSearchOnlyForAWhileAndTakesNoPeer` demanded the fault. One of its node's peers now delivers, and its limits are the same.

@@ -995,7 +995,7 @@
   test: TestJunkDoesNotPassForProgressBelowTheTipEither
 - name: Junk does not pass for a backlog for long
   always: 'r.outrun.unproved < maxUnproved'
-  test: TestBugJunkDoesNotPassForABacklogForLong
+  test: TestJunkDoesNotPassForABacklogForLong
 - name: Junk is not taken for the node's own intake
   old: ', int64(s.awaited))'
   new: ')'
@@ -1293,7 +1293,7 @@
 - name: A few liars cannot invent a shared link between blocks, when only they report
   old: 's.far | s.wereClear[0] | s.wereClear[1]'
   new: 's.far'
-  test: TestBugAFewDialledLiarsCannotInventASharedLinkBetweenBlocks
+  test: TestAFewDialledLiarsCannotInventASharedLinkBetweenBlocks
 - name: A witness cannot claim less delay than its round trip shows
   old: 'arrival-sent-l.peer.RTT'
   new: '0'

@@ -8,7 +8,7 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
-func TestBugChunksThatFillADownlinkLeaveRoomForAnUrgentAnswer(t *testing.T) {
+func TestChunksThatFillADownlinkLeaveRoomForAnUrgentAnswer(t *testing.T) {
 	for _, urgent := range []bool{false, true} {
 		f := newFan(t, 9, "down: 15Mbit", "loss: 0", Options{})
 		supplier := f.spokes[0]

@@ -134,7 +134,7 @@ func TestAVeryThinPublisherSendsAFullBlockWithinItsBound(t *testing.T) {
 }
 
 // About half of all seeds show it, so they are tried until one does. Each takes about 12 s of one core.
-func TestBugARegionThatOnceSawAQueueKeepsUpWhenTheSequencerMoves(t *testing.T) {
+func TestARegionThatOnceSawAQueueKeepsUpWhenTheSequencerMoves(t *testing.T) {
 	testmark.Long(t)
 	const seeds = 10
 	s := scenarioAt(t, "../../scenarios/stalls/region-taken-for-a-site.yaml")

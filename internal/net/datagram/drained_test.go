@@ -80,7 +80,7 @@ func TestAFewLiarsDoNotHideAThinUplink(t *testing.T) {
 }
 
 // At that rate the pause after each chunk is so long that it passed for the end of a burst.
-func TestBugAnEstimateThatHasFallenVeryLowRisesAgain(t *testing.T) {
+func TestAnEstimateThatHasFallenVeryLowRisesAgain(t *testing.T) {
 	testmark.Slow(t)
 	const rate = 100e6 / 8
 	h := newHub(t, rate, 12, 0)

@@ -75,7 +75,7 @@ func TestOnlyAPeerThatKeepsReportingAQueueCountsAsDelayed(t *testing.T) {
 	}
 }
 
-func TestBugAFewDialledLiarsCannotInventASharedLinkBetweenBlocks(t *testing.T) {
+func TestAFewDialledLiarsCannotInventASharedLinkBetweenBlocks(t *testing.T) {
 	h := newHub(t, 100e6/8, 12, 1)
 	for _, e := range h.honest {
 		e.peer.RTT = 100 * time.Millisecond

@@ -15,7 +15,7 @@ func (e *end) pushInTier(tier, segment uint64) {
 	e.Push(e.world.now, m, wire.Size(m), tier*machine.Yielding+segment)
 }
 
-func TestBugAPeerThatItsCreditHoldsBackIsSentItsOldestChunksFirst(t *testing.T) {
+func TestAPeerThatItsCreditHoldsBackIsSentItsOldestChunksFirst(t *testing.T) {
 	const segments, tiers = 20, 3
 	w, a, b := pair(t, true)
 	b.Allot(0.05)

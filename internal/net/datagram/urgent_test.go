@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestBugAnUrgentAnswerIsNotAskedToYieldToTheTip(t *testing.T) {
+func TestAnUrgentAnswerIsNotAskedToYieldToTheTip(t *testing.T) {
 	for _, urgent := range []bool{false, true} {
 		w, a, b := pair(t, true)
 		b.Allot(1)

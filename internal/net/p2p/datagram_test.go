@@ -270,7 +270,7 @@ func BenchmarkDatagrams(b *testing.B) {
 	}
 }
 
-// TestBugALinkFallsBackWhenOnlyTheWayBackLosesDatagrams of package datagram, on real sockets.
+// TestALinkFallsBackWhenOnlyTheWayBackLosesDatagrams of package datagram, on real sockets.
 // It depends on timing, so it tries many links at once.
 func TestHistoryArrivesWhenOnlyTheWayBackLosesDatagrams(t *testing.T) {
 	testmark.Long(t)

@@ -422,7 +422,7 @@ func TestAPeerWaitsInProportionToTheTimeThatItNeeds(t *testing.T) {
 }
 
 // Beside a simple crowd, the same peer gets six blocks through in five minutes.
-func TestBugACunningCrowdDoesNotKeepASlowInboundPeerWaiting(t *testing.T) {
+func TestACunningCrowdDoesNotKeepASlowInboundPeerWaiting(t *testing.T) {
 	testmark.KnownBug(t, "B141")
 	if waited := waitBehindACunningCrowd(t, 100, 30); waited > 5*time.Minute-6*30*time.Second {
 		t.Errorf("it waited for %v", waited)

@@ -372,7 +372,7 @@ func TestTheWayBackIsCheckedOnDiskThoughItsBlocksAreStillInMemory(t *testing.T) 
 	}
 }
 
-func TestBugACutIntoTheLoggedCopyOfTheManifestIsNotReported(t *testing.T) {
+func TestACutIntoTheLoggedCopyOfTheManifestIsReported(t *testing.T) {
 	testmark.KnownBug(t, "B3245")
 	fs, _ := closedState(t)
 	name := slices.Max(filesOf(t, fs, ".mirror"))

@@ -13,7 +13,7 @@ import (
 )
 
 // A node on 1 Mbit/s returns to a quiet chain, and lacks twelve full blocks. Each takes its link nine seconds.
-func TestBugAThinNodeFetchesABacklogOfFullBlocksOnce(t *testing.T) {
+func TestAThinNodeFetchesABacklogOfFullBlocksOnce(t *testing.T) {
 	testmark.Slow(t)
 	const holders, full, smallBytes, linkBytesPerSec = 16, 12, 12_000, 125_000
 	for name, c := range map[string]struct {
@@ -98,7 +98,7 @@ func sendJunk(p *node) {
 }
 
 // The node's intake looks like that of a backlog, but none is kept.
-func TestBugJunkDoesNotPassForABacklogForLong(t *testing.T) {
+func TestJunkDoesNotPassForABacklogForLong(t *testing.T) {
 	const backlog = 24
 	w := newThinNetwork(t, 30)
 	w.interval, w.bytes, w.relays = 4*time.Second, 32*kb, true

@@ -65,7 +65,7 @@ func inARun(t *testing.T) *thinNetwork {
 	return w
 }
 
-func TestBugANodeDoesNotLeaveTheRelayInARunThatQueuesAtItsDownlink(t *testing.T) {
+func TestANodeDoesNotLeaveTheRelayInARunThatQueuesAtItsDownlink(t *testing.T) {
 	w := inARun(t)
 	w.pass(w.interval) // this block has to be fetched
 	fetched := tip(w.blocks).Hash()

@@ -47,14 +47,14 @@ func inBacklog(estimate float64) (*round, *request) {
 	return r, &request{supplier: &supplier{peer: &machine.Peer{}, heardAt: r.now}, bytes: 1 << 20, sentAt: began}
 }
 
-func TestBugAnAnswerInABacklogIsNotOverdueBecauseTheOthersHaveEnded(t *testing.T) {
+func TestAnAnswerInABacklogIsNotOverdueBecauseTheOthersHaveEnded(t *testing.T) {
 	r, q := inBacklog(125_000)
 	if r.late(q, r.now, 5*q.bytes) || r.late(q, r.now, q.bytes) {
 		t.Error("it is overdue")
 	}
 }
 
-func TestBugAFullLinkWhoseEstimateHasDoubledCarriesNoCopies(t *testing.T) {
+func TestAFullLinkWhoseEstimateHasDoubledCarriesNoCopies(t *testing.T) {
 	r, q := inBacklog(260_000)
 	need := stages.Need{Header: &chain.Header{}}
 	r.asked = map[chain.Hash]asking{need.Header.Hash(): {1, q}}

@@ -40,7 +40,7 @@ func TestAPauseWithdrawsTheBlocksThatASlowedPeerHasYetToSend(t *testing.T) {
 }
 
 // Answers that were sized for a peer's old rate are each a second or more at its new one.
-func TestBugAtMostTwoSecondsOfBlocksAreUnsavedThoughAPeerHasJustSlowedDown(t *testing.T) {
+func TestAtMostTwoSecondsOfBlocksAreUnsavedThoughAPeerHasJustSlowedDown(t *testing.T) {
 	testmark.Slow(t)
 	const bytesPerSecond = 2.5e6
 	if mostUnsaved(t, bytesPerSecond, 350) > 2*bytesPerSecond {

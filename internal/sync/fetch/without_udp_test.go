@@ -6,7 +6,7 @@ import (
 )
 
 // It would stay lean for a quarter of an hour, or for good, and so would a whole network without UDP.
-func TestBugAShortOutageDoesNotTakeANodeWithoutUDPOutOfTheRelay(t *testing.T) {
+func TestAShortOutageDoesNotTakeANodeWithoutUDPOutOfTheRelay(t *testing.T) {
 	w := withoutUDP(t, time.Second, 32*kb, 2)
 	w.pass(30 * time.Second)
 	for range 7 {
@@ -62,7 +62,7 @@ func TestOnlyTheStreamThatOwesTheNextBlockIsUrgent(t *testing.T) {
 	}
 }
 
-func TestBugANodeWithoutUDPStaysInAWorkingRelayWhileOneOldBlockIsSlowToCome(t *testing.T) {
+func TestANodeWithoutUDPStaysInAWorkingRelayWhileOneOldBlockIsSlowToCome(t *testing.T) {
 	w := withoutUDP(t, 500*time.Millisecond, 450*kb, 2)
 	w.pass(10 * time.Second)
 	for _, p := range w.peers {
