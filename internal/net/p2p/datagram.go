@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
+	"github.com/tessel-network/tessel/internal/net/udp"
 	"github.com/tessel-network/tessel/internal/util/alarm"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
@@ -41,8 +42,9 @@ func (n *Network) startTransport() {
 
 // carrier is a connection as its datagram.Link sees it.
 type carrier struct {
-	conn *conn
-	quic *quic.Conn // nil if the link has only its tunnel
+	conn   *conn
+	quic   *quic.Conn // nil if the link has only its tunnel
+	source udp.Source // the address that the peer has dialled, if the socket has several
 	// controlRate is the peer's own budget of control messages.
 	controlRate *tokenbucket.Limiter
 	historyRate *tokenbucket.Limiter
@@ -78,6 +80,9 @@ func newCarrier(c *conn) *carrier {
 	k.arriving = c.account.newUnfinished(func() { n.Call(k.charge) })
 	if c.quic != nil && !n.cfg.NoDatagrams {
 		k.drawKeys()
+		if n.self.At.Addr().IsUnspecified() {
+			k.source = udp.SourceOf(addrPortOf(c.quic.LocalAddr()).Addr())
+		}
 	}
 	k.link = n.transport.NewLink(transportTime(), k, c.peer, k.quic != nil)
 	return k
@@ -224,10 +229,10 @@ func (k *carrier) countSent(first wire.Message, r *datagram.Run) {
 	}
 }
 
-// write sends to the address that QUIC has validated, from the port that it uses.
+// write sends to the address that QUIC has validated, from the address and port that it uses.
 func (k *carrier) write(datagrams []byte, each int) bool {
 	c := k.conn
-	if !c.port.send(datagrams, each, k.quic.RemoteAddr().(*net.UDPAddr)) {
+	if !c.port.send(k.source, datagrams, each, k.quic.RemoteAddr().(*net.UDPAddr)) {
 		return false
 	}
 	k.sent += uint64(len(datagrams)) + uint64(len(datagrams)/each)*headerBytes(c.remote)

@@ -262,7 +262,7 @@ func (q *quicPorts) WriteTo(b []byte, to net.Addr) (int, error) {
 	}
 	// Defence: an introduction draws few packets.
 	if p.openings.Add(1) <= openingPackets {
-		p.port.send(b, len(b), net.UDPAddrFromAddrPort(p.At))
+		p.port.send(nil, b, len(b), net.UDPAddrFromAddrPort(p.At))
 	}
 	return len(b), nil
 }

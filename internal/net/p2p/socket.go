@@ -99,18 +99,37 @@ type yieldingOther struct {
 	yieldingPlain
 }
 
-// nonblockingSocket is package udp's on Linux.
+// nonblockingSocket is an emulated one that can be full.
 type nonblockingSocket interface {
 	Offer(datagrams []byte, each int, to *net.UDPAddr) bool
 }
 
-// send is nonblockingSocket.Offer for any socket.
-func (p *udpPort) send(datagrams []byte, each int, to *net.UDPAddr) bool {
-	if eager, ok := p.socket.(nonblockingSocket); ok {
-		return eager.Offer(datagrams, each, to)
+// send is udp.Socket.OfferFrom for any socket.
+func (p *udpPort) send(from udp.Source, datagrams []byte, each int, to *net.UDPAddr) bool {
+	switch s := p.socket.(type) {
+	case udp.Socket:
+		return s.OfferFrom(from, datagrams, each, to)
+	case nonblockingSocket:
+		return s.Offer(datagrams, each, to)
 	}
 	for one := range slices.Chunk(datagrams, each) {
 		p.socket.WriteTo(one, to) // a failure is one more loss
 	}
 	return true
+}
+
+// SendRefusals is the packets of its connections that this machine has refused to send. It needs no turn.
+func (n *Network) SendRefusals() (all udp.Refusals) {
+	if n.quic == nil {
+		return all
+	}
+	for _, port := range n.quic.all() {
+		if s, ok := port.socket.(udp.Socket); ok {
+			r := s.Refusals()
+			if all.Count += r.Count; r.Count > 0 && (all.Last == nil || r.Ago < all.Ago) {
+				all.Last, all.Ago = r.Last, r.Ago
+			}
+		}
+	}
+	return all
 }

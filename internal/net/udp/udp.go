@@ -3,6 +3,7 @@ package udp
 
 import (
 	"net"
+	"time"
 
 	"github.com/quic-go/quic-go"
 	"golang.org/x/net/ipv4"
@@ -18,6 +19,19 @@ type Socket interface {
 	Poll(messages []ipv4.Message) (int, error)
 	// Offer sends a run of equal datagrams. It reports false if it had room for none of them; any other failure is a loss.
 	Offer(datagrams []byte, each int, to *net.UDPAddr) bool
+	// OfferFrom is Offer from one of the addresses of a socket that is bound to all.
+	OfferFrom(from Source, datagrams []byte, each int, to *net.UDPAddr) bool
+	Refusals() Refusals
+}
+
+// Source is a control message that names the address to send from. Nil leaves the choice to the kernel.
+type Source []byte
+
+// Refusals is the writes that this machine has refused, and that were taken for losses.
+type Refusals struct {
+	Count uint64
+	Last  error
+	Ago   time.Duration // of the last
 }
 
 // Listen opens a socket.

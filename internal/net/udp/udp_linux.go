@@ -1,11 +1,13 @@
 package udp
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -28,6 +30,10 @@ type moderatedUDP struct {
 	gso    atomic.Bool // the kernel cuts a write into datagrams
 	file   *os.File
 	socket syscall.RawConn
+
+	refusals    atomic.Uint64
+	refusedWith atomic.Uintptr // the last one's errno
+	refusedAt   atomic.Int64
 
 	// The rest belongs to the one reader.
 	alarm   *alarm.Alarm
@@ -172,37 +178,119 @@ func (s *moderatedUDP) send(b, oob []byte, to *net.UDPAddr, patient bool) (errno
 	return errno, err
 }
 
-// Offer sends a run of equal datagrams without ever waiting. It reports false if
-// it had room for none of them; any other failure is a loss.
-func (s *moderatedUDP) Offer(datagrams []byte, each int, to *net.UDPAddr) bool {
-	if len(datagrams) > each && s.gso.Load() {
-		oob := make([]byte, unix.CmsgSpace(2))
-		h := (*unix.Cmsghdr)(unsafe.Pointer(&oob[0]))
-		h.Level, h.Type = unix.SOL_UDP, unix.UDP_SEGMENT
-		h.SetLen(unix.CmsgLen(2))
-		binary.NativeEndian.PutUint16(oob[unix.CmsgLen(0):], uint16(each))
-		if errno, _ := s.send(datagrams, oob, to, false); errno != unix.EIO {
-			return errno != unix.EAGAIN
-		}
-		s.gso.Store(false) // the device cannot segment
+// write is send for a packet that oob may ask the kernel to segment. Many cards, tunnels and
+// firewalls refuse such a packet, each with another error, and take its segments one by one.
+func (s *moderatedUDP) write(b, oob []byte, to *net.UDPAddr, patient bool) (syscall.Errno, error) {
+	errno, err := s.send(b, oob, to, patient)
+	if errno == 0 || errno == unix.EAGAIN {
+		return errno, err
 	}
-	for at := 0; at < len(datagrams); at += each {
-		if errno, _ := s.send(datagrams[at:at+each], nil, to, false); errno == unix.EAGAIN {
-			return at > 0
-		}
+	oob = slices.Clone(oob)
+	each := takeSegmentSize(oob)
+	if each == 0 {
+		return errno, err
 	}
-	return true
+	if errno == unix.EIO { // the device cannot segment
+		s.gso.Store(false)
+	}
+	return s.sendEach(b, each, oob, to, patient)
 }
 
+// sendEach returns EAGAIN only if nothing has left.
+func (s *moderatedUDP) sendEach(b []byte, each int, oob []byte, to *net.UDPAddr, patient bool) (last syscall.Errno, err error) {
+	for at := 0; at < len(b) && err == nil; at += each {
+		var errno syscall.Errno
+		if errno, err = s.send(b[at:min(at+each, len(b))], oob, to, patient); errno == unix.EAGAIN && at > 0 {
+			break
+		} else if last = cmp.Or(errno, last); errno == unix.EAGAIN {
+			break
+		}
+	}
+	return last, err
+}
+
+// takeSegmentSize returns the size that oob asks for, if any, and sets it to none.
+func takeSegmentSize(oob []byte) (size int) {
+	messages, _ := unix.ParseSocketControlMessage(oob) // this program wrote it
+	for _, m := range messages {
+		if m.Header.Level == unix.SOL_UDP && m.Header.Type == unix.UDP_SEGMENT {
+			size = int(binary.NativeEndian.Uint16(m.Data))
+			clear(m.Data)
+		}
+	}
+	return size
+}
+
+func appendSegmentSize(oob []byte, size int) []byte {
+	at := len(oob)
+	oob = append(oob, make([]byte, unix.CmsgSpace(2))...)
+	h := (*unix.Cmsghdr)(unsafe.Pointer(&oob[at]))
+	h.Level, h.Type = unix.SOL_UDP, unix.UDP_SEGMENT
+	h.SetLen(unix.CmsgLen(2))
+	binary.NativeEndian.PutUint16(oob[at+unix.CmsgLen(0):], uint16(size))
+	return oob
+}
+
+// SourceOf is the Source for an address of this machine, or none for the wildcard.
+func SourceOf(ip netip.Addr) Source {
+	switch ip = ip.Unmap(); {
+	case !ip.IsValid() || ip.IsUnspecified():
+		return nil
+	case ip.Is4():
+		return unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: ip.As4()})
+	}
+	return unix.PktInfo6(&unix.Inet6Pktinfo{Addr: ip.As16()})
+}
+
+func (s *moderatedUDP) Offer(datagrams []byte, each int, to *net.UDPAddr) bool {
+	return s.OfferFrom(nil, datagrams, each, to)
+}
+
+func (s *moderatedUDP) OfferFrom(from Source, datagrams []byte, each int, to *net.UDPAddr) bool {
+	var errno syscall.Errno
+	if len(datagrams) > each && s.gso.Load() {
+		errno, _ = s.write(datagrams, appendSegmentSize(slices.Clip(from), each), to, false)
+	} else {
+		errno, _ = s.sendEach(datagrams, each, from, to, false)
+	}
+	s.noteRefusal(errno)
+	return errno != unix.EAGAIN
+}
+
+// longHeader is set in the first byte of the packets of a QUIC handshake.
+const longHeader = 0x80
+
+// WriteMsgUDP takes a packet that this machine refuses for lost, since quic-go ends a connection
+// at any error. Only a handshake fails, and at once, so that TCP is tried.
 func (s *moderatedUDP) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, _ error) {
-	errno, err := s.send(b, oob, to, true)
-	if errno != 0 {
+	errno, err := s.write(b, oob, to, true)
+	// At EIO quic-go would cut the packet into segments, for ever if it had asked for none.
+	if errno != 0 && errno != unix.EIO && len(b) > 0 && b[0]&longHeader != 0 {
 		err = os.NewSyscallError("sendmsg", errno)
+	} else {
+		s.noteRefusal(errno)
 	}
 	if err != nil {
 		return 0, 0, &net.OpError{Op: "write", Net: "udp", Source: s.local, Addr: to, Err: err}
 	}
 	return len(b), len(oob), nil
+}
+
+// noteRefusal leaves out a full socket and a packet that is too long, which senders allow for.
+func (s *moderatedUDP) noteRefusal(errno syscall.Errno) {
+	if errno != 0 && errno != unix.EAGAIN && errno != unix.EMSGSIZE {
+		s.refusedWith.Store(uintptr(errno))
+		s.refusedAt.Store(int64(alarm.Now()))
+		s.refusals.Add(1)
+	}
+}
+
+func (s *moderatedUDP) Refusals() Refusals {
+	count := s.refusals.Load()
+	if count == 0 {
+		return Refusals{}
+	}
+	return Refusals{count, syscall.Errno(s.refusedWith.Load()), alarm.Now() - time.Duration(s.refusedAt.Load())}
 }
 
 func (s *moderatedUDP) WriteTo(b []byte, to net.Addr) (int, error) {

@@ -5,6 +5,7 @@ package udp
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"time"
@@ -38,3 +39,12 @@ func (s plainUDP) Offer(datagrams []byte, each int, to *net.UDPAddr) bool {
 	}
 	return true
 }
+
+// SourceOf leaves the choice to the kernel on this system.
+func SourceOf(netip.Addr) Source { return nil }
+
+func (s plainUDP) OfferFrom(_ Source, datagrams []byte, each int, to *net.UDPAddr) bool {
+	return s.Offer(datagrams, each, to)
+}
+
+func (plainUDP) Refusals() Refusals { return Refusals{} }
