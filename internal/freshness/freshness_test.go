@@ -113,8 +113,8 @@ func TestTheFirstBlockProvesANetworkWhichThenFallsSilent(t *testing.T) {
 	w.produce(w.nodes[0], 10, 2*time.Second)
 	before := w.sent()
 	w.produce(w.nodes[0], 30, 2*time.Second)
-	if more := w.sent() - before; more > 0 || w.nodes[0].Challenge() != (chain.Challenge{}) || len(w.events) > 0 {
-		t.Errorf("live nodes sent %d messages and set %d timers, and the challenge is %v", more, len(w.events), w.nodes[0].Challenge())
+	if more := w.sent() - before; more > 0 || w.nodes[0].Challenge() != (chain.Challenge{}) || w.timers.Len() > 0 {
+		t.Errorf("live nodes sent %d messages and set %d timers, and the challenge is %v", more, w.timers.Len(), w.nodes[0].Challenge())
 	}
 }
 

@@ -3,7 +3,6 @@ package freshness
 import (
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"testing"
 	"time"
 
@@ -20,43 +19,23 @@ type world struct {
 	t      *testing.T
 	keys   refchain.Network
 	now    time.Time
-	events []*event // in order of time
+	timers machine.Timers
 	tip    *chain.Header
 	nodes  []*node
 }
-
-type event struct {
-	at time.Time
-	do func()
-}
-
-func (e *event) Stop() { e.do = func() {} }
 
 func newWorld(t *testing.T) *world {
 	keys := refchain.NewNetwork(1)
 	return &world{t: t, keys: keys, now: time.UnixMilli(1e12), tip: keys.Genesis.Block().Header}
 }
 
-func (w *world) After(d time.Duration, f func()) machine.Timer {
-	e := &event{w.now.Add(d), f}
-	i := sort.Search(len(w.events), func(i int) bool { return w.events[i].at.After(e.at) })
-	w.events = slices.Insert(w.events, i, e)
-	return e
-}
+func (w *world) After(d time.Duration, f func()) machine.Timer { return w.timers.Set(w.now.Add(d), f) }
 
 func (w *world) every(d time.Duration, f func()) {
 	w.After(d, func() { f(); w.every(d, f) })
 }
 
-func (w *world) run(d time.Duration) {
-	end := w.now.Add(d)
-	for len(w.events) > 0 && !w.events[0].at.After(end) {
-		e := w.events[0]
-		w.events, w.now = w.events[1:], e.at
-		e.do()
-	}
-	w.now = end
-}
+func (w *world) run(d time.Duration) { w.timers.Pass(&w.now, d) }
 
 func (w *world) sign(challenge chain.Challenge) *chain.Header {
 	f := w.tip.Child()

@@ -1,7 +1,6 @@
 package relay_test
 
 import (
-	"container/heap"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -39,7 +38,7 @@ var (
 type world struct {
 	testing.TB
 	now      time.Time
-	events   events
+	timers   machine.Timers
 	sequence int
 	rand     *rand.Rand
 	tip      *chain.Header // the last that was signed
@@ -51,49 +50,16 @@ func newWorld(t testing.TB) *world {
 	return &world{TB: t, now: epoch, rand: rand.New(rand.NewPCG(1, 1)), tip: keys.Genesis.Block().Header}
 }
 
-type event struct {
-	at       time.Time
-	sequence int
-	call     func()
-}
-
-func (e *event) Stop() { e.call = nil }
-
-type events []*event
-
-func (q events) Len() int      { return len(q) }
-func (q events) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *events) Push(e any)   { *q = append(*q, e.(*event)) }
-
-func (q events) Less(i, j int) bool {
-	if q[i].at.Equal(q[j].at) {
-		return q[i].sequence < q[j].sequence
-	}
-	return q[i].at.Before(q[j].at)
-}
-
-func (q *events) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}
-
-func (w *world) after(d time.Duration, f func()) *event {
+func (w *world) after(d time.Duration, f func()) machine.Timer {
 	w.sequence++
-	e := &event{w.now.Add(max(d, 0)), w.sequence, f}
-	heap.Push(&w.events, e)
-	return e
+	return w.timers.Set(w.now.Add(max(d, 0)), f)
 }
 
 func (w *world) run(d time.Duration) {
 	end, first := w.now.Add(d), w.sequence
-	for len(w.events) > 0 && !w.events[0].at.After(end) {
-		e := heap.Pop(&w.events).(*event)
-		if e.at.After(w.now) {
-			w.now, first = e.at, w.sequence
-		}
-		if e.call != nil {
-			e.call()
+	for last := w.now; w.timers.RunNext(&w.now, end); last = w.now {
+		if w.now.After(last) {
+			first = w.sequence
 		}
 		if w.sequence-first > 1e6 {
 			w.Fatal("a timer keeps firing while no time passes")

@@ -524,9 +524,7 @@ func TestANodeThatStartedBeforeItsClockWasSteppedBackGoesLive(t *testing.T) {
 	n := start(t, w, stages.Config{})
 	const ahead = 9 * time.Hour
 	n.env.now = n.env.now.Add(-ahead)
-	for _, timer := range n.env.timers { // timers run on the monotonic clock
-		timer.at = timer.at.Add(-ahead)
-	}
+	n.timers.Shift(-ahead) // timers run on the monotonic clock
 	tip := w.genesis
 	for range 300 {
 		n.pass(2 * time.Second)

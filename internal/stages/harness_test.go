@@ -139,7 +139,7 @@ type env struct {
 	rng    *rand.Rand
 	queues [machine.Queues][]*job
 	stuck  [machine.Queues]bool
-	timers []*timer
+	timers machine.Timers
 	began  func() // if set, jobs run at once, as on another core, and this follows
 }
 
@@ -147,21 +147,9 @@ func (e *env) Rand() *rand.Rand { return e.rng }
 
 type job struct{ run, done func() }
 
-type timer struct {
-	at time.Time
-	f  func()
-}
-
-func (t *timer) Stop() { t.f = func() {} }
-
 func (e *env) Now() time.Time { return e.now }
 
-func (e *env) After(d time.Duration, f func()) machine.Timer {
-	t := &timer{e.now.Add(d), f}
-	e.timers = append(e.timers, t)
-	slices.SortStableFunc(e.timers, func(a, b *timer) int { return a.at.Compare(b.at) })
-	return t
-}
+func (e *env) After(d time.Duration, f func()) machine.Timer { return e.timers.Set(e.now.Add(d), f) }
 
 func (e *env) Do(j machine.Job, done func()) {
 	if e.began != nil && j.Run != nil {
@@ -176,13 +164,10 @@ func (e *env) Do(j machine.Job, done func()) {
 func (e *env) step() bool {
 	for _, q := range e.rng.Perm(len(e.queues) + 1) {
 		if q == len(e.queues) {
-			if len(e.timers) == 0 || e.timers[0].at.After(e.now) {
-				continue
+			if e.timers.RunNext(&e.now, e.now) {
+				return true
 			}
-			t := e.timers[0]
-			e.timers = e.timers[1:]
-			t.f()
-			return true
+			continue
 		}
 		if len(e.queues[q]) == 0 || e.stuck[q] {
 			continue
@@ -201,12 +186,8 @@ func (e *env) step() bool {
 
 // pass lets time go by.
 func (e *env) pass(d time.Duration) {
-	for end := e.now.Add(d); ; e.now = e.timers[0].at {
+	for end, due := e.now.Add(d), true; due; e.now, due = e.timers.Due(end) {
 		for e.step() {
-		}
-		if len(e.timers) == 0 || e.timers[0].at.After(end) {
-			e.now = end
-			return
 		}
 	}
 }

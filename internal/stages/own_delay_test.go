@@ -55,9 +55,6 @@ func TestAPauseOfTheProcessIsNotHeldAgainstPeers(t *testing.T) {
 	n, _ := farBehind(t, 0)
 	n.pass(2 * time.Second)
 	n.now = n.now.Add(time.Minute) // with no timer run
-	for _, timer := range n.timers {
-		timer.at = timer.at.Add(max(n.now.Sub(timer.at), 0))
-	}
 	n.pass(7 * time.Second)
 	n.wantMode(stages.Syncing)
 	n.pass(time.Second)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
@@ -43,30 +42,15 @@ func (r *runner) settle(ctx context.Context) error {
 type env struct {
 	machine.Env // nil: the stages call only the methods below
 	now         time.Time
-	due         []*event // in order
+	timers      machine.Timers
 }
-
-type event struct {
-	at time.Time
-	f  func()
-}
-
-func (e *event) Stop() { e.f = func() {} }
 
 func (e *env) Now() time.Time { return e.now }
 
 // Rand decides only which of several chains is read first.
 func (e *env) Rand() *rand.Rand { return rand.New(rand.NewPCG(0, uint64(e.now.Unix()))) }
 
-func (e *env) After(d time.Duration, f func()) machine.Timer {
-	next := &event{e.now.Add(d), f}
-	i := len(e.due)
-	for i > 0 && e.due[i-1].at.After(next.at) {
-		i--
-	}
-	e.due = slices.Insert(e.due, i, next)
-	return next
-}
+func (e *env) After(d time.Duration, f func()) machine.Timer { return e.timers.Set(e.now.Add(d), f) }
 
 func (e *env) Do(job machine.Job, done func()) {
 	e.After(0, func() {
@@ -77,12 +61,4 @@ func (e *env) Do(job machine.Job, done func()) {
 	})
 }
 
-func (e *env) pass(d time.Duration) {
-	end := e.now.Add(d)
-	for len(e.due) > 0 && !e.due[0].at.After(end) {
-		next := e.due[0]
-		e.due, e.now = e.due[1:], next.at
-		next.f()
-	}
-	e.now = end
-}
+func (e *env) pass(d time.Duration) { e.timers.Pass(&e.now, d) }

@@ -22,7 +22,7 @@ type rig struct {
 	t      testing.TB
 	now    time.Time
 	rand   *rand.Rand
-	timers []*rigTimer
+	timers machine.Timers
 	link   machine.Link
 
 	remotes  []*remote
@@ -41,13 +41,6 @@ type rig struct {
 	halted bool
 	lag    time.Duration // of each new head
 }
-
-type rigTimer struct {
-	at time.Time
-	f  func()
-}
-
-func (t *rigTimer) Stop() { t.f = nil }
 
 // remote is another node, which answers whatever it is asked after its rtt.
 type remote struct {
@@ -107,7 +100,7 @@ func (r *rig) crowd(n, groups int, rtt time.Duration) []*remote {
 
 // boot starts the Set, as after a power cut if one was running.
 func (r *rig) boot(cfg Config, bootstraps ...*remote) {
-	r.timers, r.dialled = nil, nil
+	r.timers, r.dialled = machine.Timers{}, nil
 	r.byPeer, r.admitted = make(map[*machine.Peer]*remote), make(map[*machine.Peer][]wire.Message)
 	for _, x := range r.remotes {
 		x.peer = nil
@@ -130,20 +123,7 @@ func (r *rig) nextHead() {
 	}
 }
 
-func (r *rig) run(d time.Duration) {
-	end := r.now.Add(d)
-	for len(r.timers) > 0 && !r.timers[0].at.After(end) {
-		t := r.timers[0]
-		r.timers = r.timers[1:]
-		if t.at.After(r.now) {
-			r.now = t.at
-		}
-		if t.f != nil {
-			t.f()
-		}
-	}
-	r.now = end
-}
+func (r *rig) run(d time.Duration) { r.timers.Pass(&r.now, d) }
 
 // each runs for d, calling f every second.
 func (r *rig) each(d time.Duration, f func()) {
@@ -195,12 +175,7 @@ func among(list, of []*remote) (n int) {
 func (r *rig) Now() time.Time   { return r.now }
 func (r *rig) Rand() *rand.Rand { return r.rand }
 
-func (r *rig) After(d time.Duration, f func()) machine.Timer {
-	t := &rigTimer{r.now.Add(d), f}
-	i, _ := slices.BinarySearchFunc(r.timers, t.at.Add(1), func(t *rigTimer, at time.Time) int { return t.at.Compare(at) })
-	r.timers = slices.Insert(r.timers, i, t)
-	return t
-}
+func (r *rig) After(d time.Duration, f func()) machine.Timer { return r.timers.Set(r.now.Add(d), f) }
 
 func (r *rig) Dial(to wire.Address, done func(*machine.Peer, error)) {
 	r.dialled = append(r.dialled, to)

@@ -20,20 +20,13 @@ type Env struct {
 	now    time.Time
 	rand   *rand.Rand
 	jobs   []job
-	timers []*timer
+	timers machine.Timers
 }
 
 type job struct {
 	machine.Job
 	done func()
 }
-
-type timer struct {
-	at time.Time
-	f  func()
-}
-
-func (t *timer) Stop() { t.f = func() {} }
 
 // NewEnv makes an Env whose clock is at Start.
 func NewEnv() *Env { return &Env{now: Start, rand: rand.New(rand.NewPCG(1, 2))} }
@@ -45,12 +38,7 @@ func (e *Env) Now() time.Time { return e.now }
 func (e *Env) Rand() *rand.Rand { return e.rand }
 
 // After queues a timer.
-func (e *Env) After(d time.Duration, f func()) machine.Timer {
-	t := &timer{e.now.Add(d), f}
-	e.timers = append(e.timers, t)
-	slices.SortStableFunc(e.timers, func(a, b *timer) int { return a.at.Compare(b.at) })
-	return t
-}
+func (e *Env) After(d time.Duration, f func()) machine.Timer { return e.timers.Set(e.now.Add(d), f) }
 
 // Do queues a job.
 func (e *Env) Do(j machine.Job, done func()) { e.jobs = append(e.jobs, job{j, done}) }
@@ -58,7 +46,7 @@ func (e *Env) Do(j machine.Job, done func()) { e.jobs = append(e.jobs, job{j, do
 // Pass lets time go by. Jobs take none, so Pass(0) finishes all that are not stuck.
 func (e *Env) Pass(d time.Duration) {
 	end := e.now.Add(d)
-	for e.runJob() || e.runTimer(end) {
+	for e.runJob() || e.timers.RunNext(&e.now, end) {
 	}
 	e.now = end
 }
@@ -74,16 +62,5 @@ func (e *Env) runJob() bool {
 		j.Run()
 	}
 	j.done()
-	return true
-}
-
-func (e *Env) runTimer(end time.Time) bool {
-	if len(e.timers) == 0 || e.timers[0].at.After(end) {
-		return false
-	}
-	t := e.timers[0]
-	e.timers = e.timers[1:]
-	e.now = t.at
-	t.f()
 	return true
 }

@@ -28,7 +28,7 @@ type bench struct {
 	machine.Env
 	*Server
 	now        time.Time
-	timers     []timer
+	timers     machine.Timers
 	head, best *chain.Header
 	deaf       *machine.Peer // never reads
 	unread     []wire.Message
@@ -42,13 +42,6 @@ type bench struct {
 	lookups    int           // calls of Header
 }
 
-type timer struct {
-	at time.Time
-	f  func()
-}
-
-func (timer) Stop() {}
-
 func newBench(config Config) *bench {
 	head := &chain.Header{Fields: chain.Fields{Height: topHeight, Parent: chain.Hash{1}}}
 	b := &bench{now: time.Unix(1e9, 0), head: head, best: head, replies: map[*machine.Peer][]wire.Message{}}
@@ -56,20 +49,7 @@ func newBench(config Config) *bench {
 	return b
 }
 
-func (b *bench) run(d time.Duration) {
-	for end := b.now.Add(d); b.now.Before(end); {
-		b.now = b.now.Add(time.Millisecond)
-		timers := b.timers
-		b.timers = nil
-		for _, t := range timers {
-			if t.at.After(b.now) {
-				b.timers = append(b.timers, t)
-			} else {
-				t.f()
-			}
-		}
-	}
-}
+func (b *bench) run(d time.Duration) { b.timers.Pass(&b.now, d) }
 
 func (b *bench) ask(p *machine.Peer, height uint64, insist bool) uint64 {
 	b.lastID++
@@ -94,10 +74,7 @@ func (b *bench) Link() machine.Link {
 
 func (b *bench) Now() time.Time { return b.now }
 
-func (b *bench) After(d time.Duration, f func()) machine.Timer {
-	b.timers = append(b.timers, timer{b.now.Add(d), f})
-	return timer{}
-}
+func (b *bench) After(d time.Duration, f func()) machine.Timer { return b.timers.Set(b.now.Add(d), f) }
 
 func (b *bench) Send(p *machine.Peer, m wire.Message) {
 	if p == b.deaf && m.Kind().Stream() == wire.Bulk {
@@ -298,8 +275,8 @@ func TestEveryRequestGetsExactlyOneReply(t *testing.T) {
 				t.Fatalf("request %d got %d replies", id+1, n)
 			}
 		}
-		if b.wants != 0 || b.reading != (readers{}) || len(b.timers) != 0 {
-			t.Fatalf("idle, with %d wants, %d reads and %d timers", b.wants, b.reading, len(b.timers))
+		if b.wants != 0 || b.reading != (readers{}) || b.timers.Len() != 0 {
+			t.Fatalf("idle, with %d wants, %d reads and %d timers", b.wants, b.reading, b.timers.Len())
 		}
 	})
 }
