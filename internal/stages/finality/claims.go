@@ -1,13 +1,11 @@
 package finality
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -160,11 +158,6 @@ func (t *Tracker) Confirmed() chain.Ref {
 	return t.terms.Checkpoint
 }
 
-// AboveCheckpoint reports that the first run has yet to be extended down to the checkpoint.
-func (t *Tracker) AboveCheckpoint() bool {
-	return t.terms.Checkpoint.Height > 0 && t.terms.Checkpoint.Height < t.runs[0].First
-}
-
 // Check compares the open claims whose heights are in a saved run.
 func (t *Tracker) Check() {
 	t.open = slices.DeleteFunc(t.open, func(o *openClaim) bool {
@@ -193,109 +186,4 @@ func (t *Tracker) Check() {
 			o.reading = false
 		}
 	}
-}
-
-// lookUp finds the final block at the height of a claim, and halts if it is another. Unless
-// that height is in no saved run, it reports true and calls done, now or later.
-func (t *Tracker) lookUp(c claim, done func(compared bool)) bool {
-	height := c.block.Height
-	if final, ok := t.knownFor(c); ok {
-		t.compare(c, final)
-		done(true)
-		return true
-	}
-	run, ok := storage.RunAt(t.saver.Durable().Final, height)
-	if !ok && c.certificate != nil { // see knownFor
-		run, ok = storage.RunAt(t.saver.Durable().Earlier, height)
-	}
-	if !ok {
-		return false
-	}
-	t.lookups++
-	var final chain.Ref
-	var err error
-	t.loop.Do(machine.Read, machine.Cost{ReadBytes: chain.HeaderBytes}, func() { final, err = readFinal(t.store, run, height) }, func() {
-		t.lookups--
-		t.loop.Succeeded(err)
-		if final.Height == height {
-			t.compare(c, final.Hash)
-		}
-		done(final.Height == height)
-	})
-	return true
-}
-
-// readFinal names the block at a height in a saved run. With an error, it may still do so, or name a higher one.
-func readFinal(store storage.Store, run blockstore.Run, height uint64) (chain.Ref, error) {
-	h, err := storage.ReadFinalHeader(store, nil, run, height)
-	if lost, ok := errors.AsType[*storage.LostHeaders](err); ok {
-		return lost.Tip, err // which the header above it names
-	} else if err != nil {
-		return chain.Ref{}, err
-	}
-	return h.Ref(), nil
-}
-
-// knownFor is KnownAt for a claim. A certificate is compared with the earlier runs too. The
-// checkpoint is not, since it has to be found on the chain that the state builds on.
-func (t *Tracker) knownFor(c claim) (_ chain.Hash, ok bool) {
-	for _, run := range t.earlier {
-		if c.certificate != nil && c.block.Height == run.Last {
-			return run.Hash, true
-		}
-	}
-	return t.KnownAt(c.block.Height)
-}
-
-// KnownAt is the hash of the final block at a height, if that is known without the disk.
-func (t *Tracker) KnownAt(height uint64) (_ chain.Hash, ok bool) {
-	if height == 0 {
-		return t.genesis, true
-	}
-	for i, run := range t.runs {
-		if height == run.Last {
-			return run.Hash, true
-		}
-		if i > 0 && height == run.First-1 {
-			return run.Parent, true
-		}
-	}
-	for n := range t.tree.At(height) {
-		if n.Notes.Final() {
-			return n.Hash(), true
-		}
-	}
-	return chain.Hash{}, false
-}
-
-// compare is given the block that a run has at the height of a claim.
-func (t *Tracker) compare(c claim, hash chain.Hash) {
-	final := chain.Ref{Height: c.block.Height, Hash: hash}
-	switch {
-	case c.certificate == nil && c.block != final:
-		t.contradict(blockstore.CheckpointConflicts, c.block, hash, true)
-	case c.certificate == nil:
-	case c.block != final:
-		runs := t.runsThrough(final)
-		t.conflict(c.certificate, hash, len(runs) == 1 && restsOn(t.terms.Checkpoint, *runs[0], final.Height))
-	default:
-		for _, run := range t.runsThrough(final) {
-			t.certify(run, final.Height)
-		}
-	}
-}
-
-// conflict records that a certificate contradicts a final block. The highest such is saved with the
-// finding, so that a start under another checkpoint compares it before any answer.
-func (t *Tracker) conflict(c *chain.Certificate, rival chain.Hash, onCheckpoint bool) {
-	if !counts(c, t.keys) {
-		return
-	}
-	former := t.evidence.Conflict
-	if former == nil || (!t.evidence.Finding.Permanent() && (!onCheckpoint || former.Block.Height < c.Block.Height)) {
-		t.keep(former)
-		t.evidence.Conflict = c
-		t.saveEvidence()
-	}
-	t.contradict(blockstore.CertificateConflicts, c.Block, rival, onCheckpoint)
 }

@@ -9,10 +9,12 @@
 // sequencer keys) may differ at the next start. So all that is saved says what it rests on: a run has the
 // height up to which it is certified, and a finding of a contradiction has the terms that it was made under.
 //
-//	claims.go      taking a certificate or the checkpoint, and comparing it with the runs
+//	claims.go      taking a certificate or the checkpoint, and holding up answers until those of the start are compared
 //	submit.go      confirming a certificate to the node's own signer
+//	compare.go     comparing one with the runs
 //	uncompared.go  keeping certificates until they can be compared
-//	runs.go        linking headers into runs
+//	runs.go        the runs
+//	link.go        linking headers into them
 //	halt.go        what halts the node, and for how long
 //	start.go       a start: Inspect reads what its terms change, and Plan.Apply writes that
 //	checkpoint.go  what another checkpoint changes
@@ -35,16 +37,29 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// Tracker owns the runs of final headers, the certificates and the evidence against them.
+// Tracker takes the certificates and the checkpoint. Each part that it embeds has one job, and embeds only those before it.
 //
 // Invariants:
-//   - there is at least one run, and they rise without overlapping;
 //   - under one finality key the certificate only moves up, and not at all after a permanent finding;
 //   - one that has been saved leaves the progress only once it is in its file, or its height is applied and in a run;
-//   - a header in the tree that contradicts the end of a run is dead;
-//   - the checkpoint is never dropped, and is compared with the first run before any answer;
-//   - the evidence for a halt is saved before the halt is reported.
+//   - the checkpoint is never dropped, and is compared with the first run before any answer.
 type Tracker struct {
+	*basis
+	*runList
+	*halts
+	*pager
+	*linker
+	*comparer
+
+	certificate *chain.Certificate
+	open        []*openClaim
+
+	hasRule  bool
+	unjudged blockstore.Spans // see Unjudged
+}
+
+// basis is the stages' shared parts, and the terms in force.
+type basis struct {
 	loop    *loop.Loop
 	store   storage.Store
 	tree    *blocktree.Tree
@@ -58,37 +73,22 @@ type Tracker struct {
 	rules       blockstore.RulesMark
 	finalityKey chain.Bytes // as in the progress
 	lacksRules  bool        // the node has had a better record than that of keys
-
-	runs, earlier []blockstore.Run
-	certificate   *chain.Certificate
-	evidence      blockstore.Evidence
-
-	halt      Halt               // always HaltOf(evidence, terms)
-	haltSaved saver.Barrier      // all that led to it
-	disputed  blockstore.Finding // the lowest contradiction in this run that rests on the checkpoint; see certify
-
-	open       []*openClaim
-	lookups    int // under way
-	uncompared uncompared
-
-	hasRule  bool
-	unjudged blockstore.Spans // see Unjudged
-
-	leaving []*blocktree.Node // final, and too far from the head to stay in memory
-	evicted Extent
-	loading bool
-	lost    *storage.LostHeaders // one stretch at a time
 }
 
 // New starts from the saver's durable progress. Call Resume once the saved headers are in the tree.
 func New(s *stage.Shared) *Tracker {
 	p := s.Saver.Durable()
-	t := &Tracker{
+	b := &basis{
 		loop: s.Loop, store: s.Store, tree: s.Tree, head: s.Head, saver: s.Saver, window: s.Window, genesis: s.Genesis.Origin().Header.Hash(), terms: p.Terms,
-		runs: slices.Clone(p.Final), earlier: slices.Clone(p.Earlier), certificate: p.Certificate, evidence: p.Evidence,
 		keys: s.Genesis, rules: p.Rules, finalityKey: p.FinalityKey, lacksRules: p.Rules.Beats(blockstore.MarkOf(s.Genesis)),
 	}
-	if t.hasRule = s.Rule != nil; t.hasRule {
+	runs, halt := &runList{b, slices.Clone(p.Final), slices.Clone(p.Earlier)}, &halts{basis: b, evidence: p.Evidence}
+	pages := &pager{basis: b, runList: runs, halts: halt}
+	t := &Tracker{
+		basis: b, runList: runs, halts: halt, pager: pages, linker: &linker{b, runs, halt, pages}, comparer: &comparer{basis: b, runList: runs, halts: halt},
+		certificate: p.Certificate, hasRule: s.Rule != nil,
+	}
+	if t.hasRule {
 		t.unjudged = p.Unruled.Without(0, p.Checkpoint.Height)
 	}
 	t.deriveHalt()
@@ -103,17 +103,6 @@ func (t *Tracker) Resume() {
 	t.resumeClaims()
 	t.resumeUncompared()
 	t.Check()
-}
-
-// findInvalid halts if a run that is yet to be linked has a block that was found invalid,
-// and that the checkpoint does not vouch for. Recovery looks in the first run.
-func (t *Tracker) findInvalid() {
-	for _, run := range t.runs[1:] {
-		block, err := storage.FirstInvalid(t.store, max(run.First, t.terms.Checkpoint.Height+1), run.Last)
-		if t.loop.Succeeded(err) && block.Height > 0 {
-			t.HaltOnInvalid(block)
-		}
-	}
 }
 
 // Record fills in the tracker's part of the progress.

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
@@ -82,85 +84,130 @@ func Pardon(p *blockstore.Progress) {
 	}
 }
 
+// halts keeps the evidence against finality, and saves it before a halt is reported.
+type halts struct {
+	*basis
+	evidence  blockstore.Evidence
+	halt      Halt               // always HaltOf(evidence, terms)
+	haltSaved saver.Barrier      // all that led to it
+	disputed  blockstore.Finding // the lowest contradiction in this run that rests on the checkpoint; see certify
+}
+
+// Halted reports whether finality has been contradicted.
+func (h *halts) Halted() bool { return h.halt.Halted() }
+
+// HaltIsSaved reports whether a restart would find the node halted. Until
+// then the node refuses queries, but does not say that it has halted.
+func (h *halts) HaltIsSaved() bool { return h.Halted() && h.saver.Passed(h.haltSaved) }
+
+// HaltReason tells an operator what the contradiction is.
+func (h *halts) HaltReason() string { return h.halt.String() }
+
+// Conflict is the certificate that has halted the node by contradicting another, or nil.
+func (h *halts) Conflict() *chain.Certificate {
+	if !h.evidence.Finding.Permanent() {
+		return nil
+	}
+	return h.evidence.Conflict
+}
+
+// PassedBy reports whether the node has halted for good because a higher final chain does not have a final block.
+func (h *halts) PassedBy(block chain.Ref) bool {
+	f := h.evidence.Finding
+	return f.Permanent() && f.Cause == blockstore.ChainsConflict && f.Block == block
+}
+
 // contradict records that two blocks are final at one height, of which one may rest on the checkpoint.
-func (t *Tracker) contradict(cause blockstore.Cause, block chain.Ref, rival chain.Hash, onCheckpoint bool) {
+func (h *halts) contradict(cause blockstore.Cause, block chain.Ref, rival chain.Hash, onCheckpoint bool) {
 	f := blockstore.Finding{Cause: cause, Block: block, Rival: rival}
 	if onCheckpoint {
-		if t.disputed.Cause == "" || block.Height < t.disputed.Block.Height {
-			t.disputed = f
+		if h.disputed.Cause == "" || block.Height < h.disputed.Block.Height {
+			h.disputed = f
 		}
-		f.Under = t.terms.ID()
+		f.Under = h.terms.ID()
 	}
-	t.find(f)
+	h.find(f)
+}
+
+// conflictBetween records that a run has come down to the one below, and does not follow it.
+func (h *halts) conflictBetween(below, above blockstore.Run) {
+	onCheckpoint := restsOn(h.terms.Checkpoint, below, below.Last) || restsOn(h.terms.Checkpoint, above, below.Last)
+	h.contradict(blockstore.ChainsConflict, below.End(), above.Parent, onCheckpoint)
 }
 
 // certify notes that a certificate makes a run final up to a height. If that takes in a block which
 // has been contradicted, the checkpoint is no longer to blame, and the halt is permanent.
-func (t *Tracker) certify(run *blockstore.Run, height uint64) {
+func (h *halts) certify(run *blockstore.Run, height uint64) {
 	if height <= run.Certified {
 		return
 	}
-	if disputed := t.disputed.Block.Height; disputed <= height && restsOn(t.terms.Checkpoint, *run, disputed) {
-		t.find(t.disputed)
+	if disputed := h.disputed.Block.Height; disputed <= height && restsOn(h.terms.Checkpoint, *run, disputed) {
+		h.find(h.disputed)
 	}
 	run.Certified = height
-	t.saver.SaveProgress()
+	h.saver.SaveProgress()
+}
+
+// judge halts if a final block is dead. If its header breaks a rule it is marked invalid
+// on disk too, as a later start may not have it in memory beside its parent.
+func (h *halts) judge(n *blocktree.Node) {
+	if !n.Dead() {
+		return
+	}
+	why := n.CheckLimits()
+	if parent := n.Previous(); parent != nil {
+		why = n.CheckParent(parent.Header)
+	}
+	if why != nil && !n.Notes.Held().Has(blockstore.Invalid) {
+		h.saver.Put(n, blockstore.Put{Header: n.Header, Parts: blockstore.Invalid})
+	}
+	h.HaltOnInvalid(n.Ref())
 }
 
 // HaltOnInvalid halts the node because a final block is dead.
-func (t *Tracker) HaltOnInvalid(block chain.Ref) {
-	f := blockstore.Finding{Cause: blockstore.InvalidBlock, Block: block, Under: t.terms.ID()}
-	if t.terms.Checkpoint.Height > t.head.Height() {
+func (h *halts) HaltOnInvalid(block chain.Ref) {
+	f := blockstore.Finding{Cause: blockstore.InvalidBlock, Block: block, Under: h.terms.ID()}
+	if h.terms.Checkpoint.Height > h.head.Height() {
 		f.Cause = blockstore.InvalidOrExcluded
 	}
-	t.find(f)
+	h.find(f)
 }
 
 // Vouches reports whether the checkpoint stands for the validity of the final block at a height.
 // A snapshot may then end at that block, or pass it, whether or not it meets the rules.
-func (t *Tracker) Vouches(height uint64) bool { return height <= t.terms.Checkpoint.Height }
+func (h *halts) Vouches(height uint64) bool { return height <= h.terms.Checkpoint.Height }
 
 // NoteInvalid saves the verdict on a block up to the base, which may be gone before it is read again. The checkpoint
 // decides only whether the node halts, which this reports: a later start may have a lower one.
-func (t *Tracker) NoteInvalid(block chain.Ref) (halts bool) {
-	if more := t.evidence.Verdicts.With(block); !slices.Equal(more, t.evidence.Verdicts) {
-		t.evidence.Verdicts = more
-		t.saveEvidence()
+func (h *halts) NoteInvalid(block chain.Ref) (halts bool) {
+	if more := h.evidence.Verdicts.With(block); !slices.Equal(more, h.evidence.Verdicts) {
+		h.evidence.Verdicts = more
+		h.saveEvidence()
 	}
-	return !t.Vouches(block.Height)
+	return !h.Vouches(block.Height)
 }
 
 // find keeps the first finding that holds under these terms, until there is one that holds under any.
-func (t *Tracker) find(f blockstore.Finding) {
-	if held := t.evidence.Finding; !held.HoldsUnder(t.terms) || (f.Permanent() && !held.Permanent()) {
-		copy(f.Key[:], t.finalityKey)
-		t.evidence.Finding = f
-		t.saveEvidence()
+func (h *halts) find(f blockstore.Finding) {
+	if held := h.evidence.Finding; !held.HoldsUnder(h.terms) || (f.Permanent() && !held.Permanent()) {
+		copy(f.Key[:], h.finalityKey)
+		h.evidence.Finding = f
+		h.saveEvidence()
 	}
 }
 
-func (t *Tracker) saveEvidence() {
-	t.saver.SaveProgress()
-	t.saver.Hurry()
-	if !t.Halted() && HaltOf(t.evidence, t.terms).Halted() {
-		t.haltSaved = t.saver.Barrier()
+func (h *halts) saveEvidence() {
+	h.saver.SaveProgress()
+	h.saver.Hurry()
+	if !h.Halted() && HaltOf(h.evidence, h.terms).Halted() {
+		h.haltSaved = h.saver.Barrier()
 	}
-	t.deriveHalt()
+	h.deriveHalt()
 }
 
-func (t *Tracker) deriveHalt() {
-	before := t.halt
-	if t.halt = HaltOf(t.evidence, t.terms); t.halt.Halted() && !before.Halted() {
-		t.loop.Log.Error("the node has halted, and refuses queries", "reason", t.halt.String())
+func (h *halts) deriveHalt() {
+	before := h.halt
+	if h.halt = HaltOf(h.evidence, h.terms); h.halt.Halted() && !before.Halted() {
+		h.loop.Log.Error("the node has halted, and refuses queries", "reason", h.halt.String())
 	}
 }
-
-// Halted reports whether finality has been contradicted.
-func (t *Tracker) Halted() bool { return t.halt.Halted() }
-
-// HaltIsSaved reports whether a restart would find the node halted. Until
-// then the node refuses queries, but does not say that it has halted.
-func (t *Tracker) HaltIsSaved() bool { return t.Halted() && t.saver.Passed(t.haltSaved) }
-
-// HaltReason tells an operator what the contradiction is.
-func (t *Tracker) HaltReason() string { return t.halt.String() }

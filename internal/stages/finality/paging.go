@@ -28,61 +28,72 @@ func (e *Extent) remove(h *chain.Header) {
 	e.Bytes -= bytes
 }
 
+// pager moves final headers between memory and the disk, and knows which the disk has lost.
+type pager struct {
+	*basis
+	*runList
+	*halts
+	leaving []*blocktree.Node // final, and too far from the head to stay in memory
+	evicted Extent
+	loading bool
+	lost    *storage.LostHeaders // one stretch at a time
+}
+
 // Evicted is the blocks whose headers have left memory since the start, and not come back.
-func (t *Tracker) Evicted() Extent { return t.evicted }
+func (p *pager) Evicted() Extent { return p.evicted }
 
 // Evict drops from memory the distant final headers that are now on disk.
-func (t *Tracker) Evict() {
-	t.leaving = slices.DeleteFunc(t.leaving, func(n *blocktree.Node) bool {
-		if n.Attached() || n.Height <= t.window.Horizon() || t.tree.Get(n.Ref()) != n {
+func (p *pager) Evict() {
+	p.leaving = slices.DeleteFunc(p.leaving, func(n *blocktree.Node) bool {
+		if n.Attached() || n.Height <= p.window.Horizon() || p.tree.Get(n.Ref()) != n {
 			return true
 		}
-		_, durable := storage.RunAt(t.saver.Durable().Final, n.Height)
+		_, durable := storage.RunAt(p.saver.Durable().Final, n.Height)
 		if !durable || n.Notes.Held() != n.Notes.Saved() || n.Notes.Checking() {
 			return false
 		}
-		t.tree.Remove(n)
-		t.evicted.add(n.Header)
+		p.tree.Remove(n)
+		p.evicted.add(n.Header)
 		return true
 	})
-	if len(t.leaving) == 0 {
-		t.leaving = nil
+	if len(p.leaving) == 0 {
+		p.leaving = nil
 	}
 }
 
 // Load brings final headers back into memory as the head nears them.
-func (t *Tracker) Load() {
-	run, best := t.saver.FinalRun(), t.tree.Best()
-	if !t.head.Recovered() && t.runs[0].Last > run.Last {
-		t.saver.Barrier() // the former head may be in a run that has only now been joined
+func (p *pager) Load() {
+	run, best := p.saver.FinalRun(), p.tree.Best()
+	if !p.head.Recovered() && p.runs[0].Last > run.Last {
+		p.saver.Barrier() // the former head may be in a run that has only now been joined
 	}
 	first := best.Height + 1
-	last := min(run.Last, best.Height+t.window.PageHeaders())
-	if first > last || last > t.window.Horizon() || t.loading || t.tree.Unfolding() || !t.head.Rooted() || t.Unreadable() {
+	last := min(run.Last, best.Height+p.window.PageHeaders())
+	if first > last || last > p.window.Horizon() || p.loading || p.tree.Unfolding() || !p.head.Rooted() || p.Unreadable() {
 		return
 	}
-	for n := range t.tree.At(first) {
+	for n := range p.tree.At(first) {
 		if n.Notes.Final() {
-			t.HaltOnInvalid(n.Ref()) // were it alive, it would be on the best chain
+			p.HaltOnInvalid(n.Ref()) // were it alive, it would be on the best chain
 			return
 		}
 	}
-	t.loading = true
+	p.loading = true
 	var line []blockstore.Entry
 	var err error
-	t.loop.Do(machine.Read, machine.Cost{ReadBytes: int(last-first+1) * chain.HeaderBytes}, func() {
-		line, err = storage.ReadFinal(t.store, run, first, last)
+	p.loop.Do(machine.Read, machine.Cost{ReadBytes: int(last-first+1) * chain.HeaderBytes}, func() {
+		line, err = storage.ReadFinal(p.store, run, first, last)
 	}, func() {
-		t.loading = false
-		if !t.loop.Succeeded(err) {
+		p.loading = false
+		if !p.loop.Succeeded(err) {
 			return
 		}
 		for _, e := range line {
-			if n := t.tree.Get(e.Header.Ref()); n != nil {
+			if n := p.tree.Get(e.Header.Ref()); n != nil {
 				n.Notes.MarkFinal()
-			} else if e.Header.Height > t.tree.Root().Height {
-				t.Add(e).Notes.MarkFinal()
-				t.evicted.remove(e.Header)
+			} else if e.Header.Height > p.tree.Root().Height {
+				p.Add(e).Notes.MarkFinal()
+				p.evicted.remove(e.Header)
 			}
 		}
 	})
@@ -90,33 +101,33 @@ func (t *Tracker) Load() {
 
 // Lost is the final headers that are gone from the disk, and without which the head
 // cannot move, or nil. It must not be changed.
-func (t *Tracker) Lost() *storage.LostHeaders { return t.lost }
+func (p *pager) Lost() *storage.LostHeaders { return p.lost }
 
 // Lose sets Lost, so that those headers are fetched again. The caller has checked Unreadable.
-func (t *Tracker) Lose(lost storage.LostHeaders) { t.lost = &lost }
+func (p *pager) Lose(lost storage.LostHeaders) { p.lost = &lost }
 
 // Unreadable reports that reading final headers from disk would fail again, because
 // some are lost or are being saved anew.
-func (t *Tracker) Unreadable() bool { return t.lost != nil || t.saver.SavingOutsideTree() }
+func (p *pager) Unreadable() bool { return p.lost != nil || p.saver.SavingOutsideTree() }
 
 // Restore saves again those of the headers that are Lost, and counts them.
-func (t *Tracker) Restore(headers []*chain.Header) (count int) {
-	t.lost, count = t.Resave(t.lost, headers)
+func (p *pager) Restore(headers []*chain.Header) (count int) {
+	p.lost, count = p.Resave(p.lost, headers)
 	return count
 }
 
 // Resave saves the headers that belong at the top of a lost stretch of the head's chain,
 // which may be nil. It returns what is left of the stretch, or nil.
-func (t *Tracker) Resave(lost *storage.LostHeaders, headers []*chain.Header) (_ *storage.LostHeaders, count int) {
+func (p *pager) Resave(lost *storage.LostHeaders, headers []*chain.Header) (_ *storage.LostHeaders, count int) {
 	for _, h := range slices.Backward(headers) {
 		if lost == nil || h.Ref() != lost.Tip {
 			continue
 		}
 		parts := blockstore.Header
-		if h.Height <= t.runs[0].Last {
+		if h.Height <= p.runs[0].Last {
 			parts |= blockstore.Final
 		}
-		t.saver.Put(nil, blockstore.Put{Header: h, Parts: parts})
+		p.saver.Put(nil, blockstore.Put{Header: h, Parts: parts})
 		count++
 		lost.Tip, lost.Last = h.ParentRef(), h.Height-1
 		if lost.Last < lost.First {

@@ -42,51 +42,51 @@ type uncompared struct {
 }
 
 // keep has a certificate compared later. It may be nil.
-func (t *Tracker) keep(c *chain.Certificate) {
+func (m *comparer) keep(c *chain.Certificate) {
 	same := func(other *chain.Certificate) bool { return names(other, c.Block) }
-	switch u, saved := &t.uncompared, t.saver.Latest(); {
-	case c == nil || slices.ContainsFunc(t.evidence.Overtaken, same):
+	switch u, saved := &m.uncompared, m.saver.Latest(); {
+	case c == nil || slices.ContainsFunc(m.evidence.Overtaken, same):
 	case same(saved.Certificate) || same(saved.Conflict):
-		t.evidence.Overtaken = append(slices.Clip(t.evidence.Overtaken), c)
+		m.evidence.Overtaken = append(slices.Clip(m.evidence.Overtaken), c)
 	case len(u.queue) < maxQueued && !slices.ContainsFunc(u.queue, same):
 		u.queue = append(u.queue, c)
 	}
 }
 
 // HoldsCommits reports that the next commit must wait, as it would list too many overtaken certificates.
-func (t *Tracker) HoldsCommits() bool {
-	return len(t.evidence.Overtaken) > maxOvertaken && t.comparesKept()
+func (m *comparer) HoldsCommits() bool {
+	return len(m.evidence.Overtaken) > maxOvertaken && m.comparesKept()
 }
 
 // comparesKept is false if nothing could lift the halt, or if the node has lost the record that says which certificates count.
-func (t *Tracker) comparesKept() bool { return !t.evidence.Finding.Permanent() && !t.lacksRules }
+func (m *comparer) comparesKept() bool { return !m.evidence.Finding.Permanent() && !m.lacksRules }
 
 // built is the highest final block that the node has applied.
-func (t *Tracker) built() uint64 {
-	if t.head.HasState() {
-		return max(t.saver.Durable().Applied, t.head.Final().Height)
+func (m *comparer) built() uint64 {
+	if m.head.HasState() {
+		return max(m.saver.Durable().Applied, m.head.Final().Height)
 	}
-	return t.saver.Durable().Applied
+	return m.saver.Durable().Applied
 }
 
 // keepUnlessBuiltOn keeps a certificate unless the node has applied its height, and has that in a run. It may be nil.
-func (t *Tracker) keepUnlessBuiltOn(c *chain.Certificate) {
+func (m *comparer) keepUnlessBuiltOn(c *chain.Certificate) {
 	if c == nil {
 		return
 	}
-	if _, inRun := storage.RunAt(t.allRuns(), c.Block.Height); c.Block.Height > t.built() || !inRun {
-		t.keep(c)
+	if _, inRun := storage.RunAt(m.allRuns(), c.Block.Height); c.Block.Height > m.built() || !inRun {
+		m.keep(c)
 	}
 }
 
 // resumeUncompared finds those of earlier starts.
-func (t *Tracker) resumeUncompared() {
-	heights, err := t.store.UncomparedHeights()
-	t.loop.Succeeded(err)
-	for _, c := range t.saver.Durable().Overtaken {
+func (m *comparer) resumeUncompared() {
+	heights, err := m.store.UncomparedHeights()
+	m.loop.Succeeded(err)
+	for _, c := range m.saver.Durable().Overtaken {
 		heights = heights.With(c.Block.Height, c.Block.Height)
 	}
-	t.uncompared.heights, t.uncompared.owed = heights, heights.Without(t.saver.FinalRun().Last+1, math.MaxUint64)
+	m.uncompared.heights, m.uncompared.owed = heights, heights.Without(m.saver.FinalRun().Last+1, math.MaxUint64)
 }
 
 // firstIn is the lowest of some heights that is in a run, and not below another.
@@ -103,8 +103,8 @@ func firstIn(heights blockstore.Spans, runs []blockstore.Run, from uint64) (heig
 
 // owesComparison reports that the first run holds the height of a certificate that may have been kept before this start.
 // Only those hold up queries, or any peer could, by replaying more.
-func (t *Tracker) owesComparison() bool {
-	_, owes := firstIn(t.uncompared.owed, t.runs[:1], 0)
+func (m *comparer) owesComparison() bool {
+	_, owes := firstIn(m.uncompared.owed, m.runs[:1], 0)
 	return owes
 }
 
@@ -133,23 +133,23 @@ func (u *uncompared) next(runs []blockstore.Run, overtaken []*chain.Certificate,
 }
 
 // compareKept takes up one stretch of heights: it saves the new certificates, and compares all that it can.
-func (t *Tracker) compareKept() {
-	u := &t.uncompared
-	applied := t.saver.Durable().Applied
+func (m *comparer) compareKept() {
+	u := &m.uncompared
+	applied := m.saver.Durable().Applied
 	if len(u.unbuilt) > 0 && !u.busy {
 		if stretch := blockstore.UncomparedStretch(u.unbuilt[0].First); stretch.Last <= applied { // the comparison will delete them
 			u.unbuilt, u.heights = u.unbuilt.Without(stretch.First, stretch.Last), u.heights.With(stretch.First, stretch.Last)
 		}
 	}
-	if u.busy || len(t.evidence.Overtaken)+len(u.queue)+len(u.heights) == 0 || !t.comparesKept() {
+	if u.busy || len(m.evidence.Overtaken)+len(u.queue)+len(u.heights) == 0 || !m.comparesKept() {
 		return
 	}
-	runs := slices.Concat(t.saver.Durable().Earlier, t.saver.Durable().Final)
-	height, ok := u.next(runs, t.evidence.Overtaken, t.saver.Counters().Commits)
+	runs := slices.Concat(m.saver.Durable().Earlier, m.saver.Durable().Final)
+	height, ok := u.next(runs, m.evidence.Overtaken, m.saver.Counters().Commits)
 	if !ok {
 		return
 	}
-	job := comparison{stretch: blockstore.UncomparedStretch(height), runs: runs, applied: applied, built: t.built(), keys: t.keys}
+	job := comparison{stretch: blockstore.UncomparedStretch(height), runs: runs, applied: applied, built: m.built(), keys: m.keys}
 	take := func(c *chain.Certificate) bool {
 		if blockstore.UncomparedStretch(c.Block.Height) != job.stretch {
 			return false
@@ -158,24 +158,24 @@ func (t *Tracker) compareKept() {
 		u.heights = u.heights.With(c.Block.Height, c.Block.Height)
 		return true
 	}
-	for _, c := range t.evidence.Overtaken {
+	for _, c := range m.evidence.Overtaken {
 		take(c)
 	}
 	u.busy, u.queue = true, slices.DeleteFunc(u.queue, take)
 	var err error
-	t.loop.Do(machine.Chore, machine.Cost{ReadBytes: chain.HeaderBytes}, func() { err = job.run(t.store) }, func() {
+	m.loop.Do(machine.Chore, machine.Cost{ReadBytes: chain.HeaderBytes}, func() { err = job.run(m.store) }, func() {
 		u.busy = false
 		if err == nil { // or else the node stops
 			filed := func(c *chain.Certificate) bool { return slices.Contains(job.added, c) }
-			t.evidence.Overtaken = slices.DeleteFunc(slices.Clone(t.evidence.Overtaken), filed)
+			m.evidence.Overtaken = slices.DeleteFunc(slices.Clone(m.evidence.Overtaken), filed)
 		}
 		for _, c := range job.compared {
-			if c.twice && job.keys != t.keys {
-				t.keep(c.Certificate) // the other may no longer count
+			if c.twice && job.keys != m.keys {
+				m.keep(c.Certificate) // the other may no longer count
 			} else if c.twice {
-				t.conflict(c.Certificate, c.final, false)
+				m.conflict(c.Certificate, c.final, false)
 			} else {
-				t.compare(claim{c.Block, c.Certificate}, c.final)
+				m.compare(claim{c.Block, c.Certificate}, c.final)
 			}
 		}
 		if slices.ContainsFunc(job.compared, func(c outcome) bool { return c.Block.Height > applied }) {
@@ -185,8 +185,8 @@ func (t *Tracker) compareKept() {
 			u.owed = u.owed.Without(max(run.First, job.stretch.First), min(run.Last, job.stretch.Last))
 		}
 		// A snapshot would wait for a header that is reported lost now, though it may not need it.
-		if (err == nil && storage.IsDamage(job.unread) && !t.head.HasState()) || !t.loop.Succeeded(cmp.Or(err, job.unread)) {
-			u.retryAt, u.from = t.saver.Counters().Commits+1, job.stretch.Last+1
+		if (err == nil && storage.IsDamage(job.unread) && !m.head.HasState()) || !m.loop.Succeeded(cmp.Or(err, job.unread)) {
+			u.retryAt, u.from = m.saver.Counters().Commits+1, job.stretch.Last+1
 			return
 		}
 		for _, run := range runs {
