@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,12 +45,11 @@ type RequeueConfig struct {
 	// Client is the signer's own execution client, with the namespaces eth, txpool, debug and testing.
 	// geth needs --txpool.nolocals, or it puts cancelled payments back into its pool.
 	Client *rpc.Client
-	// Group is nil for a lone signer. Others are the URLs at which all its other members serve their Requeues,
-	// on a private network, and Secret is what the members know each other by.
-	Group  inbox.Group
-	Others []string
-	Secret string
-	Log    *slog.Logger
+	// Group is nil for a lone signer. Others gives the URLs at which all its other members serve their Requeues, and Members calls those.
+	Group   inbox.Group
+	Others  func() []string
+	Members *http.Client
+	Log     *slog.Logger
 }
 
 // Requeue is the sequencer's side of what wallets are promised. It keeps an accepted transaction through
@@ -57,7 +57,7 @@ type RequeueConfig struct {
 //
 // A signer gives Accept to its inbox, and calls Gather after each Sequencer.Lead. It unwinds only through Unwind, calls Save
 // whenever its client is to go back, tries Build before it builds from the pool, and tells Forget what is final.
-// A member of a group also serves it by HTTP.
+// A member of a group also serves it by HTTP, to the other members alone. Signer does all that.
 type Requeue struct {
 	cfg    RequeueConfig
 	client Engine
@@ -74,8 +74,8 @@ type Requeue struct {
 
 // OpenRequeue reads what an earlier run has saved.
 func OpenRequeue(cfg RequeueConfig) (*Requeue, error) {
-	if cfg.Group != nil && (len(cfg.Others) == 0 || cfg.Secret == "") {
-		return nil, errors.New("the Requeue of a group's member needs the other members' URLs, and a secret")
+	if cfg.Group == nil {
+		cfg.Others = func() []string { return nil }
 	}
 	file, err := readRemoved(cfg.File)
 	if err != nil {

@@ -204,11 +204,16 @@ type trial struct {
 	attributes engine.PayloadAttributes
 }
 
-func (t trial) build(ctx context.Context, transactions []*removedTransaction) (built *engine.ExecutionPayloadEnvelope, _ error) {
-	raws := []hexutil.Bytes{} // with null, the client would use its pool
+func (t trial) build(ctx context.Context, transactions []*removedTransaction) (*engine.ExecutionPayloadEnvelope, error) {
+	raws := []hexutil.Bytes{}
 	for _, each := range transactions {
 		raws = append(raws, each.raw)
 	}
+	return t.buildOf(ctx, raws)
+}
+
+// buildOf takes the client's pool for nil.
+func (t trial) buildOf(ctx context.Context, raws []hexutil.Bytes) (built *engine.ExecutionPayloadEnvelope, _ error) {
 	err := t.client.call(ctx, &built, "testing_buildBlockV1", t.parent, t.attributes, raws, nil)
 	return built, err
 }

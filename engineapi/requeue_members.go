@@ -3,7 +3,6 @@ package engineapi
 import (
 	"bytes"
 	"context"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io"
@@ -30,8 +29,6 @@ const (
 
 var errNotCopied = api.ErrOutcomeUnknown.With("one signer has the transaction, but a majority has not confirmed it; send it again")
 
-var membersClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: callTimeout}}
-
 // holdings is what one member tells another: what it has, and those of its blocks that the other is known to lack.
 type holdings struct {
 	Final  uint64
@@ -51,12 +48,8 @@ func (c poolCall) encode() []byte {
 	return encoded
 }
 
-// ServeHTTP answers the other members.
+// ServeHTTP answers the other members. It trusts whoever calls.
 func (q *Requeue) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if q.cfg.Secret == "" || subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+q.cfg.Secret)) != 1 {
-		http.Error(w, "the members' secrets differ", http.StatusUnauthorized)
-		return
-	}
 	body, err := io.ReadAll(r.Body)
 	if err == nil {
 		body, err = q.answer(r.Context(), r.URL.Path, body)
@@ -118,6 +111,13 @@ func (q *Requeue) holdingsFor(other []removedID) ([]byte, error) {
 	saved, final := q.saved, q.final
 	q.mu.Unlock()
 	return rlp.EncodeToBytes(holdings{final, saved.ids(), saved.without(other)})
+}
+
+// poolWasLost has the next Gather ask again, though the term is the same.
+func (q *Requeue) poolWasLost() {
+	q.gathering.Lock()
+	defer q.gathering.Unlock()
+	q.gathered.Store(nil)
 }
 
 // Gather has a new leader learn what a majority has saved, and what waits in their pools. Its own client may never have
@@ -200,20 +200,21 @@ func (q *Requeue) heldInPool(ctx context.Context) (map[string]bool, error) {
 	return held, err
 }
 
-// othersNeeded is how many other members make a majority with this one.
-func (q *Requeue) othersNeeded() int { return (len(q.cfg.Others) + 1) / 2 }
+// neededOf is how many of the other members make a majority with this one.
+func neededOf(others []string) int { return (len(others) + 1) / 2 }
 
 // withMajority calls ask for every other member, and fails unless that succeeds for enough of them.
 func (q *Requeue) withMajority(ctx context.Context, ask func(ctx context.Context, url string) error) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	results := make(chan error, len(q.cfg.Others))
-	for _, url := range q.cfg.Others {
+	others := q.cfg.Others()
+	results := make(chan error, len(others))
+	for _, url := range others {
 		go func() { results <- ask(ctx, url) }()
 	}
 	var failures error
-	needed := q.othersNeeded()
-	for range q.cfg.Others {
+	needed := neededOf(others)
+	for range others {
 		if err := <-results; err != nil {
 			failures = errors.Join(failures, err)
 		} else if needed--; needed == 0 {
@@ -250,8 +251,9 @@ func (q *Requeue) copyToMajority(term uint64, raw []byte) error {
 	call := poolCall{term, raw}.encode()
 	needed, answered := context.WithCancel(context.Background())
 	defer answered()
-	results := make(chan bool, len(q.cfg.Others))
-	for _, url := range q.cfg.Others {
+	others := q.cfg.Others()
+	results := make(chan bool, len(others))
+	for _, url := range others {
 		go func() {
 			ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
 			defer cancel()
@@ -267,7 +269,7 @@ func (q *Requeue) copyToMajority(term uint64, raw []byte) error {
 			}
 		}()
 	}
-	for missing, left := q.othersNeeded(), len(q.cfg.Others); missing > 0; left-- {
+	for missing, left := neededOf(others), len(others); missing > 0; left-- {
 		if left < missing {
 			return errNotCopied
 		} else if <-results {
@@ -282,8 +284,7 @@ func (q *Requeue) postToMember(ctx context.Context, url string, body []byte) ([]
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+q.cfg.Secret)
-	response, err := membersClient.Do(request)
+	response, err := q.cfg.Members.Do(request)
 	if err != nil {
 		return nil, err
 	}

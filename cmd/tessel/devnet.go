@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -74,13 +72,8 @@ func (c *devnetCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	signal.Ignore(syscall.SIGPIPE) // which would end it without stopping its nodes
-	// Its nodes outlive a closing terminal, so they must be stopped. Under nohup, all carry on.
-	if !signal.Ignored(syscall.SIGHUP) {
-		var stop context.CancelFunc
-		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
-		defer stop()
-	}
+	ctx, stop := devnet.UntilHangup(ctx)
+	defer stop()
 	return devnet.Run(ctx, devnet.Config{
 		Nodes:       c.Nodes,
 		Signers:     c.members(),

@@ -77,7 +77,8 @@ func newBuilders(t *testing.T, count int) (all []*builder) {
 	for i, b := range all {
 		b.cfg = engineapi.RequeueConfig{File: filepath.Join(t.TempDir(), "removed"), Client: b.own, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
 		if b.group = all; count > 1 {
-			b.cfg.Group, b.cfg.Others, b.cfg.Secret = b, slices.Concat(urls[:i], urls[i+1:]), "a secret"
+			b.cfg.Group, b.cfg.Members = b, http.DefaultClient
+			b.cfg.Others = func() []string { return slices.Concat(urls[:i], urls[i+1:]) }
 		}
 		b.restart()
 	}
@@ -222,9 +223,8 @@ func TestWithoutAMajorityNothingIsUnwoundAndNoTransactionIsCalledAccepted(t *tes
 	all[0].accept(pay(0, 0, payee, 1, 1))
 	all[0].advance(1, all[1:]...)
 	all[1].cutOff.Store(true)
-	all[2].cfg.Secret = "another"
-	all[2].restart()
-	if err := all[0].unwind(0); err == nil || !strings.Contains(err.Error(), "secrets differ") || all[0].chain.CurrentBlock().Number.Sign() == 0 {
+	all[2].cutOff.Store(true)
+	if err := all[0].unwind(0); err == nil || !strings.Contains(err.Error(), "with a majority") || all[0].chain.CurrentBlock().Number.Sign() == 0 {
 		t.Error("the unwind gave", err)
 	}
 	next := pay(0, 1, payee, 1, 1)

@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -134,9 +133,9 @@ func (n *network) serveRequeues() (configs []engineapi.RequeueConfig, _ error) {
 		}
 		urls = append(urls, url)
 	}
-	secret := rand.Text()
 	for i, r := range n.signers {
-		configs = append(configs, engineapi.RequeueConfig{Group: r.member, Others: slices.Concat(urls[:i], urls[i+1:]), Secret: secret, Log: slog.Default()})
+		others := func() []string { return slices.Concat(urls[:i], urls[i+1:]) }
+		configs = append(configs, engineapi.RequeueConfig{Group: r.member, Others: others, Members: http.DefaultClient, Log: slog.Default()})
 	}
 	return configs, nil
 }

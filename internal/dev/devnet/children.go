@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"slices"
 	"strings"
 	"syscall"
@@ -126,9 +127,7 @@ func (c *child) await(ctx context.Context, ready func(api.Status) bool) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-c.exited:
-			log, _ := os.ReadFile(c.log)
-			log = bytes.TrimSpace(log)
-			return fmt.Errorf("%s did not start; %s ends: %s", c.name, c.log, log[bytes.LastIndexByte(log, '\n')+1:])
+			return c.failure()
 		case <-time.After(20 * time.Millisecond):
 		}
 		poll, cancel := context.WithTimeout(ctx, pollTimeout)
@@ -138,6 +137,22 @@ func (c *child) await(ctx context.Context, ready func(api.Status) bool) error {
 			return nil
 		}
 	}
+}
+
+// failure is of a child that has ended as it started.
+func (c *child) failure() error {
+	log, _ := os.ReadFile(c.log)
+	log = bytes.TrimSpace(log)
+	return fmt.Errorf("%s did not start; %s ends: %s", c.name, c.log, log[bytes.LastIndexByte(log, '\n')+1:])
+}
+
+// UntilHangup also ends a context when the terminal closes, since a devnet's children would outlive that. Under nohup, all carry on.
+func UntilHangup(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Ignore(syscall.SIGPIPE) // which would end the devnet without stopping them
+	if signal.Ignored(syscall.SIGHUP) {
+		return context.WithCancel(ctx)
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
 func (d *devnet) stopChildren() {

@@ -23,7 +23,7 @@ import (
 const lockName = "devnet.lock"
 
 // contents is all that a devnet makes in its directory, and all that it removes.
-var contents = []string{"devnet.json", "join.toml", "nodes", "sequencer", "signers", "logs", "keys", "genesis.json"}
+var contents = []string{"devnet.json", "join.toml", "nodes", "sequencer", "signers", "logs", "keys", "ethereum.json", "genesis.json"}
 
 type directory struct {
 	root string

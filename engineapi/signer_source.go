@@ -1,0 +1,93 @@
+package engineapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
+)
+
+// sourcePeriod is how often a source is asked for its next block.
+const sourcePeriod = 20 * time.Millisecond
+
+// copied remembers what one Tessel block carries.
+type copied struct {
+	carrier chain.Ref
+	ref
+}
+
+// copyStep signs the source's next block, if it has one. It unwinds only for a longer branch, so a source that is merely behind takes no block back.
+func (s *Signer) copyStep(ctx context.Context) (time.Duration, error) {
+	source, head := Engine{rpc: s.cfg.Source}, s.sequencer.Head()
+	number := s.numberAt(head.Height + 1)
+	asking, cancel := context.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	var latest hexutil.Uint64
+	if err := source.call(asking, &latest, "eth_blockNumber"); err != nil || uint64(latest) < number {
+		return sourcePeriod, err
+	}
+	var encoded hexutil.Bytes
+	if err := source.call(asking, &encoded, "debug_getRawBlock", hexutil.Uint64(number)); err != nil {
+		return 0, err
+	}
+	items := body{chain.Bytes(encoded)}
+	next, err := decodeBlock(items)
+	if err == nil {
+		err = checkWhole(items)
+	}
+	if errors.Is(err, errOtherRequests) {
+		return 0, fmt.Errorf("the source's block %d has execution requests (EIP-7685), which no client's JSON-RPC gives", number)
+	} else if err != nil {
+		return 0, fmt.Errorf("reading the source's block %d: %w", number, err)
+	}
+	if head.Height > s.first.Height {
+		if parent, err := s.carriedBy(ctx, head.Ref()); err != nil {
+			return 0, err
+		} else if parent.hash != next.parent {
+			return 0, s.unwindToSource(ctx, source)
+		}
+	}
+	if err := s.seal(ctx, s.sequencer.Begin(ctx, time.Now()), items); err != nil {
+		return 0, err
+	}
+	s.copied = copied{s.sequencer.Head().Ref(), next.ref}
+	return 0, nil
+}
+
+func (s *Signer) carriedBy(ctx context.Context, carrier chain.Ref) (ref, error) {
+	if s.copied.carrier != carrier {
+		b, err := fetchBlock(ctx, s.cfg.Node, api.AtHash(carrier.Hash))
+		if err != nil {
+			return ref{}, err
+		}
+		s.copied = copied{carrier, b.ref}
+	}
+	return s.copied.ref, s.check(carrier.Height, s.copied.ref)
+}
+
+// unwindToSource goes back to the newest block that the source has too. If it has none, it is of another chain.
+func (s *Signer) unwindToSource(ctx context.Context, source Engine) error {
+	for to := s.sequencer.Head(); to.Height > max(s.first.Height, s.nodeFinal.Load()); {
+		ours, err := fetchBlock(ctx, s.cfg.Node, api.AtHash(to.Hash()))
+		if err != nil {
+			return err
+		}
+		theirs, err := source.blockAt(ctx, rpc.BlockNumber(ours.number-1))
+		if err != nil {
+			return err
+		}
+		if to, err = s.cfg.Node.Header(ctx, api.AtHash(to.ParentRef().Hash)); err != nil {
+			return err
+		} else if theirs.hash == ours.parent {
+			s.cfg.Log.Info("following a reorg of the source", "from", s.sequencer.Head().Height, "to", to.Height)
+			return s.sequencer.Unwind(to)
+		}
+	}
+	return errors.New("the source's chain lacks the final block, so it is not followed; check that it is this chain's client")
+}
