@@ -111,7 +111,7 @@ func (c *worldsCommand) describe(out io.Writer) error {
 			fmt.Fprint(out, w.Text)
 			break
 		}
-		fmt.Fprintf(out, "%7d  %s\n", seed, w.Plan.About)
+		fmt.Fprintf(out, "%7d  %s; %s\n", seed, w.Plan.About, cmp.Or(w.Strain(), "room"))
 	}
 	return nil
 }

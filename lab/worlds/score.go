@@ -1,6 +1,7 @@
 package worlds
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -36,6 +37,7 @@ type Score struct {
 	Copies       report.Figure `json:"copies"` // the mean
 	MissingPairs int           `json:"missing_pairs"`
 	NeverLive    int           `json:"never_live"`
+	Strain       string        `json:"strain"` // see World.Strain
 
 	Grade           Grade         `json:"grade"`
 	LimitMs         report.Figure `json:"limit_ms"` // for Close
@@ -74,7 +76,7 @@ func (w *World) eventBudget() int64 {
 func (w *World) Run(ctx context.Context) (Score, error) {
 	p, never := w.Plan, report.Figure(math.Inf(1))
 	s := Score{
-		Seed: p.Seed, About: p.About, MeanBlockBytes: int(meanBlockBytes(&p.Chain, p.Blocks)), Grade: Failed,
+		Seed: p.Seed, About: p.About, Strain: w.Strain(), MeanBlockBytes: int(meanBlockBytes(&p.Chain, p.Blocks)), Grade: Failed,
 		P99Ms: never, FloorP99Ms: never, ParP99Ms: never, Copies: never, LimitMs: never, P50Ms: never, SequencerCopies: never,
 	}
 	run, err := sim.Run(ctx, p, sim.Options{Network: simnet.Options{Workers: 1}, MaxEvents: w.eventBudget()})
@@ -124,7 +126,7 @@ const lineFormat = "%7v  %-6v %6v %6v %6v %6v %7v %5v  %s"
 var Heading = fmt.Sprintf(lineFormat, "seed", "grade", "p99", "par", "limit", "copies", "missing", "never", "world")
 
 func (s Score) String() string {
-	about := s.About
+	about := s.About + "; " + cmp.Or(s.Strain, "room")
 	if s.BrokenPromises+s.HonestBans > 0 {
 		about += fmt.Sprintf("; %d BROKEN PROMISES, %d HONEST BANS", s.BrokenPromises, s.HonestBans)
 	}
@@ -170,6 +172,9 @@ type Summary struct {
 	Within int  `json:"within"`
 	Failed int  `json:"failed"`
 	Met    bool `json:"met"`
+	// Of all worlds, and of those that failed, so many have no strain.
+	WithRoom       int `json:"with_room"`
+	FailedWithRoom int `json:"failed_with_room"`
 	// OverLimit is the p99 over the limit for Close, in the median world and in
 	// the one that nine in ten are no worse than.
 	OverLimitP50 report.Figure `json:"over_limit_p50"`
@@ -178,10 +183,13 @@ type Summary struct {
 
 // Summarise needs at least one score.
 func Summarise(scores []Score) Summary {
-	grades := make(map[Grade]int)
+	grades, roomy := make(map[Grade]int), make(map[Grade]int)
 	var ratios []report.Figure
 	for _, s := range scores {
 		grades[s.Grade]++
+		if s.Strain == "" {
+			roomy[s.Grade]++
+		}
 		ratio := report.Figure(math.Inf(1))
 		if !math.IsInf(float64(s.LimitMs), 0) && !s.CutShort {
 			ratio = s.P99Ms / s.LimitMs
@@ -192,7 +200,8 @@ func Summarise(scores []Score) Summary {
 	n := len(scores)
 	return Summary{
 		Worlds: n, Close: grades[Close], Near: grades[Near], Within: grades[Within], Failed: grades[Failed],
-		Met:          10*grades[Close] >= 7*n && 10*(grades[Close]+grades[Near]) >= 9*n && grades[Failed] == 0,
+		Met:      10*grades[Close] >= 7*n && 10*(grades[Close]+grades[Near]) >= 9*n && grades[Failed] == 0,
+		WithRoom: roomy[Close] + roomy[Near] + roomy[Within] + roomy[Failed], FailedWithRoom: roomy[Failed],
 		OverLimitP50: ratios[(n-1)/2], OverLimitP90: ratios[(9*n-1)/10],
 	}
 }
@@ -202,8 +211,8 @@ func (s Summary) String() string {
 	if s.Met {
 		word = "met"
 	}
-	return fmt.Sprintf("%s: of %d worlds, %d (%.0f%%, at least 70%%) are close to par, %d more (%.0f%% in all, at least 90%%) are near, %d are within twice par, and %d (none may) failed\n"+
+	return fmt.Sprintf("%s: of %d worlds, %d (%.0f%%, at least 70%%) are close to par, %d more (%.0f%% in all, at least 90%%) are near, %d are within twice par, and %d (none may) failed, %d of them among the %d with room\n"+
 		"p99 over the limit for close: %v in the median world, %v at the 90th percentile",
 		word, s.Worlds, s.Close, 100*float64(s.Close)/float64(s.Worlds), s.Near, 100*float64(s.Close+s.Near)/float64(s.Worlds),
-		s.Within, s.Failed, s.OverLimitP50, s.OverLimitP90)
+		s.Within, s.Failed, s.FailedWithRoom, s.WithRoom, s.OverLimitP50, s.OverLimitP90)
 }

@@ -113,3 +113,11 @@ func TestAWorldIsScoredAndTheScoreSurvivesItsFile(t *testing.T) {
 		t.Errorf("the plot has no place for an infinite lag: %v", err)
 	}
 }
+
+func TestEachKindOfStrainIsNamed(t *testing.T) {
+	for seed, want := range map[uint64]string{6610300: "", 6610307: "overload", 6610309: "source", 6610314: "site", 6610447: "tcp,trickle"} {
+		if got := generate(t, seed).Strain(); got != want {
+			t.Errorf("world %d has the strain %q, want %q", seed, got, want)
+		}
+	}
+}
