@@ -33,6 +33,9 @@ func mostMemoryBytes() uint64 {
 	return timesTheMachine * cmp.Or(machine, unknownMachineBytes)
 }
 
+// leastUploadBytesPerSecond leaves room for pings, offers and dials, which cannot wait for the cap.
+const leastUploadBytesPerSecond = 64_000
+
 // Check finds what Start would refuse in a Config, but for a missing Genesis. It reads the files
 // that are named, and touches neither the data directory nor the network.
 func (c *Config) Check() error {
@@ -41,6 +44,8 @@ func (c *Config) Check() error {
 		return errors.New("no data directory was given")
 	case c.MaxHeadAge < 0 || c.MemoryBytes < 0 || c.Cores < 0 || c.UploadBytesPerSecond < 0:
 		return errors.New("the head age, the memory budget, the cores and the upload cap cannot be negative")
+	case c.UploadBytesPerSecond > 0 && c.UploadBytesPerSecond < leastUploadBytesPerSecond:
+		return settingError{"upload-limit", errors.New("the upload limit is in bytes a second, and must be 0 for none or at least 64kB, which a node needs to keep its peers")}
 	case uint64(c.MemoryBytes) > mostMemoryBytes():
 		return settingError{"memory", errors.New("the memory budget is many times what this machine has: check its unit")}
 	case c.NoStateHistory && c.StateHistory > 0:

@@ -99,11 +99,10 @@ type Config struct {
 	// datagrams gave 877 (real sockets, 90 ms, 0.1% loss). Turn it on if the metrics show steady
 	// fallbacks. See journal/history-in-datagrams.md and journal/datagram.md.
 	NoDatagrams bool
-	// UploadBytesPerSecond caps the serving of saved blocks. Zero is no cap.
-	// In a simulated attack a cap of 4 Mbit/s cut a sequencer's upload from 49 copies of each
-	// block to 13.5, with the same lag. It is off because a node whose only honest peer is this
-	// one needs a whole copy to keep up. Set it if you pay for upload. See
-	// journal/relay-attacks.md.
+	// UploadBytesPerSecond caps all that is sent to peers, at the IP layer. Zero is no cap, and the least is 64,000.
+	// The node then acts as if its uplink were that thin. With a quarter of all nodes capped at the chain's rate,
+	// the network is about as quick. It is off because others must send what this node does not, and
+	// a publisher needs four times the chain's peak. Set it if you pay for upload. See journal/upload-cap.md.
 	UploadBytesPerSecond int
 
 	// Checkpoint is a block that the operator declares final.

@@ -32,9 +32,6 @@ var defaults = kong.Vars{
 // leastMemory holds a few full blocks, and catches a size given without its unit.
 const leastMemory byteSize = 32 << 20
 
-// leastUploadLimit catches the same.
-const leastUploadLimit byteSize = 1000
-
 // off closes a port.
 const off = "off"
 
@@ -80,8 +77,8 @@ type settings struct {
 	NoUDP bool `group:"Peers" name:"no-udp" help:"Use TCP alone."`
 	// Off by default: see node.Config.NoDatagrams and journal/history-in-datagrams.md.
 	NoDatagrams bool `group:"Peers" help:"Send everything on QUIC's own streams, for networks that drop other UDP. It is slower on long or lossy paths."`
-	// Off by default: see node.Config.UploadBytesPerSecond and journal/relay-attacks.md.
-	UploadLimit byteSize `group:"Peers" placeholder:"SIZE" help:"Bytes a second for serving saved blocks, such as 5MB. New blocks are exempt."`
+	// Off by default: see node.Config.UploadBytesPerSecond and journal/upload-cap.md.
+	UploadLimit byteSize `group:"Peers" placeholder:"SIZE" help:"Bytes a second for all that is sent to peers, new blocks included, such as 5MB."`
 
 	RPC string `group:"Serving" default:"${rpc}" placeholder:"HOST:PORT" help:"Where to serve JSON-RPC, health, metrics and the status page, or off (default ${default})."`
 	// Off by default: see node.Config.Submit and journal/callers.md.
@@ -110,9 +107,6 @@ func (s *settings) nodeConfig() (node.Config, error) {
 	}
 	if s.Drain < 0 {
 		return node.Config{}, errors.New("--drain cannot be negative")
-	}
-	if s.UploadLimit > 0 && s.UploadLimit < leastUploadLimit {
-		return node.Config{}, fmt.Errorf("--upload-limit is in bytes a second, and must be 0 for none or at least %s", leastUploadLimit)
 	}
 	genesis, err := readGenesis(s.Genesis)
 	if err != nil && err != errNoGenesis {

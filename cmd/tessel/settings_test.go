@@ -18,7 +18,7 @@ func TestASettingIsRefusedWithItsLineByTheNodeAndByConfigAlike(t *testing.T) {
 		`upload-limit = "40Mb"`:            "bytes, not bits",
 		`upload-limit = "40Mbit"`:          "bytes, not bits",
 		`upload-limit = "40 mbps"`:         "bytes, not bits",
-		`upload-limit = 40`:                "at least 1kB",
+		`upload-limit = 40`:                "at least 64kB",
 		`upload-limit = 0.5`:               "such as 500MB",
 		`memory = "512m"`:                  "such as 500MB",
 		`history = 100.000`:                "with a dot",

@@ -284,6 +284,8 @@ const (
 	// A spare stripe that leaves so late still comes before a lost chunk has been repeated on a long path.
 	publishTime = 180 * time.Millisecond
 	leastRoots  = 38
+	// An upload limit that leaves it under leastPublishedCopies of the stream is worth a warning.
+	leastPublishedCopies = 3
 	// With its subscribers it sends publishedStripes, which is under 7 copies, or on a
 	// light chain as many as make publishedRate bytes a second.
 	publishedStripes = 200.0

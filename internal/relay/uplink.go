@@ -23,6 +23,7 @@ type uplink struct {
 	mesh       *mesh
 	publisher  publisher
 	goingQueue time.Duration // see mesh.goingQueue
+	warnedAt   time.Time     // see warnOfCap
 	// children lists the subscribers of each stripe, in the order of sending.
 	children [segment.Chunks][]*peer
 	pulls    map[segment.ID][]*pull // that wait for chunks
@@ -109,6 +110,7 @@ func (u *uplink) publishing() bool { return u.publisher.active }
 func (u *uplink) tick() {
 	u.goingQueue = u.mesh.goingQueue()
 	if u.publisher.resignIfPassed(); u.publishing() {
+		u.warnOfCap()
 		dealtWholes := u.publisher.wholes
 		if u.publisher.deal(); u.publisher.wholes && !dealtWholes {
 			u.replaceQueuedChunks()
@@ -154,6 +156,16 @@ func (u *uplink) tick() {
 	now := u.env.Now()
 	for id := range u.pulls {
 		u.forgetPulls(id, func(q *pull) bool { return now.After(q.until) })
+	}
+}
+
+// warnOfCap tells the operator of a publisher that the whole network waits for its upload limit.
+func (u *uplink) warnOfCap() {
+	link, now, stream := u.env.Link(), u.env.Now(), slotCount*u.traffic.rate()
+	if link.Capped && link.Up < leastPublishedCopies*stream && now.Sub(u.warnedAt) > time.Minute {
+		u.warnedAt = now
+		u.log.Warn("the upload limit of this node, which publishes the blocks, delays every node: raise --upload-limit to four times the chain's peak",
+			"bytes_a_second_left", int(link.Up), "chain_bytes_a_second", int(stream))
 	}
 }
 

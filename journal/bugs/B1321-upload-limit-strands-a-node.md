@@ -25,3 +25,7 @@ The tester's script passed its one run, in about 65 s, on a build that also logg
 ## Cost
 
 The first trial still loses ground for 15 s. On a narrow path where one trial has failed, a node that gains slowly by following no longer tries fetching alone. A node still does not skip ahead past a capped peer.
+
+## Since then
+
+The limit now [caps all upload](../upload-cap.md), and the scenario's is above the chain's rate. So it no longer shows this bug, which only a peer of `28fb20fa` could bring on.

@@ -24,3 +24,7 @@ The cap also guards a sequencer's node against a crowd of peers. So only four pe
 ## Cost
 
 A capped node may send four times the chain's rate beyond its cap. If blocks have no segments, it may send that rate to each peer. Requests for headers are still capped.
+
+## Since then
+
+The limit now [caps all upload](../upload-cap.md), so the exemptions and their tests are gone.

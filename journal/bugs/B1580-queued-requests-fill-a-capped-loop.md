@@ -21,3 +21,7 @@ A request keeps its verdict for half a second. The one that is about to pass the
 ## Cost
 
 A request that becomes exempt only while it waits is noticed up to half a second later.
+
+## Since then
+
+The limit now [caps all upload](../upload-cap.md), so the exemptions and their tests are gone.

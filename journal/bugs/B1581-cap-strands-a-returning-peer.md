@@ -31,3 +31,7 @@ One case of `TestNoPeerEscapesTheCapWithoutBound` demanded the bug: that no bloc
 
 Beyond the cap a node still sends four blocks for each new one, as in B1570. But peers now choose those among all that were signed since they connected, so a crowd can pick the largest.
 Four hostile peers can use up the spare copies, and leave an honest one to the cap ([B1267](B1267-crowd-at-the-only-peer.md)).
+
+## Since then
+
+The limit now [caps all upload](../upload-cap.md), so the exemptions and their tests are gone.

@@ -58,7 +58,7 @@ func newMember(r *run, n *scenario.Node) *member {
 		faults: labnode.Faults{Attack: n.Group.Attack, Link: n.Link},
 		record: &record.Node{
 			Index: n.Index, Group: n.Group.Name, Region: r.plan.Network.Regions[n.Region].Name, Host: r.Index,
-			UpMbit: mbit(n.Link.Up), DownMbit: mbit(n.Link.Down), NAT: n.NAT, Hostile: !n.Honest(),
+			UpMbit: mbit(n.Link.Up), DownMbit: mbit(n.Link.Down), UploadLimitMbit: mbit(n.Group.UploadLimit), NAT: n.NAT, Hostile: !n.Honest(),
 			Sequencer: n.Group.Role == scenario.Sequencer, Archive: n.Group.History == scenario.Archive,
 		},
 	}

@@ -11,6 +11,7 @@ type Node struct {
 	Index            int
 	Group, Region    string
 	UpMbit, DownMbit float64
+	UploadLimitMbit  float64 // zero for none
 	NAT              bool
 	Hostile          bool // left out of every figure
 	Sequencer        bool // the node to which the sequencer hands its blocks

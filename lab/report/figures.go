@@ -217,6 +217,20 @@ func (v view) copies() (*Copies, *Figure) {
 	return &copies, upload
 }
 
+// uploadLimitUse is the largest share of its upload limit that a node sent in any ten seconds.
+func (v view) uploadLimitUse() (most *Figure) {
+	const stretch = 10 * time.Second
+	for _, l := range v.nodes {
+		for _, w := range v.spans {
+			for at := w.from; l.UploadLimitMbit > 0 && at+stretch <= w.to; at += time.Second {
+				mbit := (l.count(at+stretch).out - l.count(at).out) * 8 / 1e6
+				most = higher(most, mbit/stretch.Seconds()/l.UploadLimitMbit)
+			}
+		}
+	}
+	return most
+}
+
 // signedIn narrows a time to start at a signing and, if the node stopped, to
 // end at one. It returns the bytes signed in it.
 func (t *timeline) signedIn(from, to time.Duration, stopped bool) (first, end time.Duration, bytes float64) {

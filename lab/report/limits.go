@@ -67,6 +67,8 @@ func (v view) metric(name string) *Figure {
 	switch name {
 	case "recovery_s":
 		return v.longestRecovery()
+	case "upload_limit_use":
+		return v.uploadLimitUse()
 	case "link_use.mean":
 		mean, _ := v.linkUse()
 		return mean

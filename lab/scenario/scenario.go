@@ -111,7 +111,7 @@ type Group struct {
 	History Retention `yaml:"history"`
 	// NoSlice nodes keep no share of the history that they have pruned.
 	NoSlice bool `yaml:"no_slice"`
-	// UploadLimit, unless zero, caps the serving of saved blocks.
+	// UploadLimit, unless zero, caps all that a node sends.
 	UploadLimit Rate `yaml:"upload_limit"`
 	// Data is what the nodes hold of Chain.History when they first start.
 	Data   Data `yaml:"data"`
@@ -413,7 +413,7 @@ var Metrics = []string{
 	"tip_lag_ms.p50", "tip_lag_ms.p99", "tip_lag_ms.max", "tip_lag_ms.worst_node_p99",
 	"copies.mean", "copies.max", "sequencer_upload_copies", "answered_share",
 	"time_to_tip_s.p50", "time_to_tip_s.max", "reorg_recovery_s", "archive_egress_copies",
-	"saved_bytes_requested_again", "longest_eclipse_s", "recovery_s", "link_use.mean", "link_use.min",
+	"saved_bytes_requested_again", "longest_eclipse_s", "recovery_s", "link_use.mean", "link_use.min", "upload_limit_use",
 }
 
 // BlockFilter narrows a limit to some blocks.

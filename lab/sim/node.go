@@ -50,7 +50,7 @@ func (s *simulation) newNode(placed *scenario.Node) (*node, error) {
 	n := &node{Node: placed, sim: s, host: s.net.Hosts[placed.Index], rand: rand.New(rand.NewPCG(s.plan.Seed, uint64(placed.Index)))}
 	n.record = &record.Node{
 		Index: n.Index, Group: g.Name, Region: s.plan.Network.Regions[n.Region].Name, NAT: n.NAT,
-		UpMbit: float64(n.Link.Up) / 1e6, DownMbit: float64(n.Link.Down) / 1e6,
+		UpMbit: float64(n.Link.Up) / 1e6, DownMbit: float64(n.Link.Down) / 1e6, UploadLimitMbit: g.UploadLimit.Mbit(),
 		Hostile: !n.Honest(), Archive: g.History == scenario.Archive,
 	}
 	n.settings = stages.Config{Genesis: s.signer.Genesis, History: tessel.DefaultHistory, ExtraHistory: g.History == 0}

@@ -32,6 +32,9 @@ func (a *transportAlarm) fire(h *Host) {
 func (p *process) startTransport() {
 	h := p.host
 	p.transport = datagram.NewNode(h.now, p.rand, func(at time.Duration) { h.schedule(max(at, h.Now()), (*transportAlarm)(p)) })
+	if g := h.Node.Group; g != nil {
+		p.transport.Cap(h.now, int(g.UploadLimit/8), func() uint64 { return uint64(h.Traffic.Sent) })
+	}
 }
 
 // datagrams makes the link when it is first needed, which for many connections is never.

@@ -154,5 +154,6 @@ func (l *Link) transmit(now time.Duration, r Run) (seq uint64, sent bool) {
 	}
 	l.out.seq += uint64(r.Datagrams())
 	n.up.spend(now, r.wireBytes(), r.inPieces())
+	n.cap.spend(now, r.wireBytes(), r.inPieces())
 	return r.Seq, true
 }

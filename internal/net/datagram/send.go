@@ -111,7 +111,7 @@ func (l *Link) Push(now time.Duration, pushed wire.Message, size int, priority u
 	n, s := l.node, &l.out
 	l.touch()
 	if size > maxTipBytes {
-		l.PushOnStream(pushed, size)
+		l.PushOnStream(now, pushed, size)
 		return
 	}
 	if s.tipBytes+size+messageBytes*s.tip.len() > maxBacklogBytes {
@@ -120,7 +120,7 @@ func (l *Link) Push(now time.Duration, pushed wire.Message, size int, priority u
 	}
 	n.pushes++
 	s.expireAt = min(s.expireAt, now+MaxAge)
-	m := &message{class: Tip, since: now + grace(priority, n.backlog, n.up.Rate()), body: &Body{Message: pushed, Size: size}}
+	m := &message{class: Tip, since: now + grace(priority, n.backlog, n.upRate()), body: &Body{Message: pushed, Size: size}}
 	m.rank = rank{priority, n.pushes}
 	m.Shape = cut(size, l.route.size())
 	pieces := m.data()
@@ -132,11 +132,13 @@ func (l *Link) Push(now time.Duration, pushed wire.Message, size int, priority u
 }
 
 // PushOnStream leaves a message to its stream, short of the backlog that would disconnect the peer.
-func (l *Link) PushOnStream(m wire.Message, size int) {
-	if l.carrier.TunnelBacklog()+size > maxBacklogBytes/4 {
+// A stream cannot wait for the node's cap, so the message is given up if that is far overdrawn.
+func (l *Link) PushOnStream(now time.Duration, m wire.Message, size int) {
+	if _, wait := l.node.cap.room(now); wait > capDebt/10 || l.carrier.TunnelBacklog()+size > maxBacklogBytes/4 {
 		l.node.counted.Abandoned++
 		return
 	}
+	l.node.cap.spend(now, size, true)
 	l.carrier.Stream(m)
 }
 

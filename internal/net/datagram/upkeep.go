@@ -31,12 +31,12 @@ const (
 func (n *Node) reportSpacing() time.Duration {
 	senders := max(len(n.down.parents)+n.down.answerers.count(), len(n.bystanders.links)/pollersPart)
 	room := max(machine.Link{Crowding: n.crowding.queue}.Room(), leastReportRoom)
-	return congestion.Time(float64(senders*plainReportBytes), reportShare*room*n.up.Rate()*(1-n.upDoubt()))
+	return congestion.Time(float64(senders*plainReportBytes), reportShare*room*n.upRate()*(1-n.upDoubt()))
 }
 
 // mayPoll reports whether some polls fit their share, and if so charges for them.
 func (n *Node) mayPoll(now time.Duration, count int) bool {
-	perSecond := pollShare * n.up.Rate()
+	perSecond := pollShare * n.upRate()
 	if n.polls.Available(now, tokenbucket.Limit{Rate: perSecond, Burst: perSecond}) <= 0 {
 		return false
 	}

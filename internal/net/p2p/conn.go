@@ -38,6 +38,7 @@ type conn struct {
 	supplied int64    // of peer.Supplied, what the account has been told
 
 	unordered uint32 // see countUnordered
+	uploaded  uint64 // see countUpload
 }
 
 var (
@@ -199,6 +200,7 @@ func (c *conn) forget() {
 	in, out := c.wireBytes()
 	n.traffic.closedIn += in
 	n.traffic.closedOut += out
+	n.countUpload(c)
 	n.cfg.Log.Debug("connection ended", "peer", c.id.String(), "remote", c.remote, "cause", context.Cause(c.ctx))
 	c.peer.Dropped = c.offence()
 	n.machine.Disconnected(c.peer)

@@ -38,6 +38,7 @@ func (n *Network) startTransport() {
 		}
 		t.alarm = n.After(at-transportTime(), func() {}) // every turn ends with a Flush
 	})
+	t.Cap(transportTime(), n.cfg.UploadBytesPerSecond, n.uploaded)
 }
 
 // carrier is a connection as its datagram.Link sees it.
@@ -169,7 +170,7 @@ func (n *Network) Push(p *machine.Peer, m wire.Message, priority uint64) {
 	if k.upgraded {
 		k.link.Push(transportTime(), m, wire.Size(m), priority)
 	} else {
-		k.link.PushOnStream(m, wire.Size(m))
+		k.link.PushOnStream(transportTime(), m, wire.Size(m))
 		c.streams[wire.Live].expireLater()
 	}
 }

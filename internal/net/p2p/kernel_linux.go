@@ -16,7 +16,7 @@ func crossedSocket(socket syscall.Conn) (c crossing, ok bool) {
 	if raw, err := socket.SyscallConn(); err == nil {
 		raw.Control(func(fd uintptr) {
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				c = crossing{info.Bytes_received + info.Bytes_acked, info.Data_segs_in, info.Rcv_ooopack}
+				c = crossing{info.Bytes_received + info.Bytes_acked, info.Data_segs_in, info.Rcv_ooopack, info.Bytes_sent, info.Segs_out}
 			}
 		})
 	}

@@ -51,6 +51,8 @@ type Config struct {
 	// NoDatagrams leaves every connection to its streams.
 	NoDatagrams bool
 	PortMapping bool
+	// UploadBytesPerSecond caps what is sent to all peers together, at the IP layer. Zero is no cap.
+	UploadBytesPerSecond int
 	// MemoryBytes is what all connections together may make the node hold. Zero is 96 MiB.
 	MemoryBytes int
 	// InboundSockets bounds the TCP sockets that others open, in a handshake or after it. Zero

@@ -49,6 +49,9 @@ type crossing struct {
 	bytes     uint64 // that have come from the peer in order, or reached it
 	segments  uint32 // with data that have come, in any order, copies included
 	unordered uint32 // of those, the ones that had to wait behind a lost one
+
+	sentBytes    uint64 // of data, repeats included
+	sentSegments uint32 // acknowledgements included
 }
 
 // crossed asks the kernel. Where that does not say, the bytes that

@@ -28,6 +28,7 @@ type Count struct{ Messages, Bytes uint64 }
 type meter struct {
 	received, sent      [256]counter
 	closedIn, closedOut uint64 // wire bytes of past connections; belong to the turn
+	uploaded            uint64 // see Network.uploaded
 }
 
 type counter struct{ messages, bytes atomic.Uint64 }

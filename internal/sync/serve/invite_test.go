@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -37,4 +38,9 @@ func TestAWatcherIsInvitedAfterEachNewBlockAndEachRequestAtABoundedRate(t *testi
 	b.Received(p, &wire.Watch{Off: true})
 	b.moveTo(topHeight + 2)
 	expect("the end", 0)
+}
+
+func (b *bench) moveTo(height uint64) {
+	b.head = &chain.Header{Fields: chain.Fields{Height: height, Parent: chain.Hash{1}}}
+	b.best = b.head
 }

@@ -16,6 +16,8 @@ const (
 	// is one, so that a withheld block or a fast chain cannot stop all service.
 	maxYield = 400 * time.Millisecond
 	yieldGap = time.Second
+	// answerShare of the cap is for answers. Their packets' headers and the node's own upkeep take the rest.
+	answerShare = 0.9
 	// burst is how much of an unused cap can be spent at once.
 	burst = 100 * time.Millisecond
 	// An answer leaves at once, and nothing follows until the cap has paid for it. So one holds at most
@@ -38,13 +40,13 @@ func (p *pace) allows(now time.Time, bytesPerSec int) bool {
 	if bytesPerSec <= 0 {
 		return true
 	}
-	rate := float64(bytesPerSec)
+	rate := answerShare * float64(bytesPerSec)
 	return p.upload.Available(tokenbucket.At(now), tokenbucket.Limit{Rate: rate, Burst: rate * burst.Seconds()}) >= 0
 }
 
 // answerBytes bounds an answer, but for its first block.
-func (s *Server) answerBytes(j *job) int {
-	if s.config.UploadBytesPerSec <= 0 || j.exempt {
+func (s *Server) answerBytes() int {
+	if s.config.UploadBytesPerSec <= 0 {
 		return wire.MaxAnswerBytes
 	}
 	return min(max(int(float64(s.config.UploadBytesPerSec)*answerTime.Seconds()), leastReserveBytes), wire.MaxAnswerBytes)
@@ -54,7 +56,7 @@ func (s *Server) answerBytes(j *job) int {
 // short. It will ask for the rest again, which must not wait behind all those.
 func (s *Server) makeWayForRest(c *client, j *job, answer wire.Message) {
 	asked, ok := j.request.(*wire.GetPayloads)
-	if !ok || s.answerBytes(j) == wire.MaxAnswerBytes || wantsMet(asked, answer.(*wire.Payloads)) == len(asked.Wants) {
+	if !ok || s.answerBytes() == wire.MaxAnswerBytes || wantsMet(asked, answer.(*wire.Payloads)) == len(asked.Wants) {
 		return
 	}
 	for i := len(c.queue) - 1; i >= 0; i-- {

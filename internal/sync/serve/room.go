@@ -106,9 +106,9 @@ func (s *Server) reserveIsFree(c *client, r room) bool {
 // again. One that is not to be held in the pool is cut to fit a reserve.
 func (s *Server) chunkBytes(j *job) int {
 	if j.whole {
-		return min(s.answerBytes(j), proof.MaxChunkBytes)
+		return min(s.answerBytes(), proof.MaxChunkBytes)
 	}
-	return min(s.answerBytes(j), s.room().reserve-slackBytes, proof.MaxChunkBytes)
+	return min(s.answerBytes(), s.room().reserve-slackBytes, proof.MaxChunkBytes)
 }
 
 // partial is how far an answer has been sent.

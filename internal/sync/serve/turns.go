@@ -61,7 +61,6 @@ func (s *Server) pump() {
 // next picks, from the group that has had least, the peer that has waited longest. It says
 // whether that peer's answer can be held whole.
 func (s *Server) next(now time.Time) (best *client, whole bool) {
-	withinCap := s.pace.allows(now, s.config.UploadBytesPerSec)
 	yielding := s.pace.yielding(now, s.chain.Head(), s.chain.Best())
 	total, fresh := 0, 0
 	for _, c := range s.clients {
@@ -80,12 +79,12 @@ func (s *Server) next(now time.Time) (best *client, whole bool) {
 			fresh += c.unsent
 		}
 	}
+	if !s.pace.allows(now, s.config.UploadBytesPerSec) {
+		return nil, false
+	}
 	full, room, mayResume := s.uplinkFull(), s.room(), s.mayResume()
 	sharedFull := s.sharedLinkFull()
 	for _, c := range s.clients {
-		if exempt := s.config.UploadBytesPerSec > 0 && s.nextIsExempt(c, now); !exempt && !withinCap {
-			continue
-		}
 		j := c.head()
 		if j == nil || (j != c.begun && (s.awaits(j, now) || (full && s.yields(c, j)) || (sharedFull && s.sparesSharedLink(c, j)))) {
 			continue
@@ -119,10 +118,6 @@ func (s *Server) next(now time.Time) (best *client, whole bool) {
 		if best == nil || c.group.bytes < best.group.bytes || (c.group.bytes == best.group.bytes && c.served < best.served) {
 			best, whole = c, fitsWhole
 		}
-	}
-	// Nothing passes the cap on an old verdict: another request may have taken the copy since.
-	if best != nil && !withinCap && best.begun == nil && !s.judge(best, best.queue[0], now) {
-		return s.next(now)
 	}
 	return best, whole
 }
@@ -178,11 +173,6 @@ func (s *Server) start(c *client, j *job, whole bool) {
 	j.recent = s.isRecent(j)
 	j.owed = j.recent && c.arrears.due()
 	j.senior = j.recent && !j.owed && !s.yields(c, j)
-	j.exempt = s.mayExempt(c, j)
-	j.straggles = j.exempt && s.classOf(j) != ofTip
-	if j.exempt && !j.straggles {
-		s.exempt(c.peer, j.request.(*wire.GetPayloads).Wants)
-	}
 	s.beginReading(c, j, whole)
 }
 
@@ -190,9 +180,7 @@ func (s *Server) beginReading(c *client, j *job, whole bool) {
 	// The size is not known until the data is read, so the most is charged now.
 	// Defence: each seek is charged for.
 	c.group.bytes += jobBytes*seeks(j.request) + wire.MaxAnswerBytes
-	if !j.exempt {
-		s.pace.upload.Spend(wire.MaxAnswerBytes)
-	}
+	s.pace.upload.Spend(wire.MaxAnswerBytes)
 	c.reading = append(c.reading, j)
 	j.class, j.readAt, j.whole = s.classOf(j), s.env.Now(), whole
 	s.reading[j.class]++
@@ -219,7 +207,7 @@ func (s *Server) read(c *client, j *job, done func(wire.Message)) {
 	case *wire.GetHeaders:
 		count := int(min(m.Count, wire.MaxHeaders))
 		if !m.Probe { // which is of no use without its tip
-			count = min(count, s.answerBytes(j)/chain.HeaderBytes)
+			count = min(count, s.answerBytes()/chain.HeaderBytes)
 		}
 		s.chain.ReadHeaders(m.Tip, m.First, count, func(headers []*chain.Header) {
 			if len(headers) == 0 || headers[0].Height == 0 || missesTip(m, headers) {
@@ -229,7 +217,7 @@ func (s *Server) read(c *client, j *job, done func(wire.Message)) {
 			done(&wire.Headers{ID: m.ID, Headers: headers})
 		})
 	case *wire.GetPayloads:
-		s.chain.ReadPayloads(m.Wants, s.answerBytes(j), func(bodies []*chain.Body, diffs []*chain.Diff) {
+		s.chain.ReadPayloads(m.Wants, s.answerBytes(), func(bodies []*chain.Body, diffs []*chain.Diff) {
 			if len(bodies)+len(diffs) == 0 {
 				done(nil)
 				return
@@ -274,9 +262,6 @@ func plainBytes(answer wire.Message) int {
 func (s *Server) finish(c *client, j *job, answer wire.Message) {
 	s.reading[j.class]--
 	c.reading = slices.DeleteFunc(c.reading, func(other *job) bool { return other == j })
-	if j.exempt && j.partial.size == 0 {
-		s.settle(c, j, answer)
-	}
 	size, sent := 0, 0
 	if answer != nil {
 		size = wire.Size(answer)
@@ -320,8 +305,6 @@ func (s *Server) finish(c *client, j *job, answer wire.Message) {
 	// Defence: seeks that yield nothing are rate-limited.
 	s.waste.charge(now, c.peer, jobBytes*int(seeks(j.request))-size)
 	c.group.bytes = c.group.bytes + uint64(work) - wire.MaxAnswerBytes
-	if !j.exempt {
-		s.pace.upload.Refund(float64(wire.MaxAnswerBytes - cmp.Or(sent, size)))
-	}
+	s.pace.upload.Refund(float64(wire.MaxAnswerBytes - cmp.Or(sent, size)))
 	s.pump()
 }
