@@ -13,28 +13,55 @@
 #   INTERVAL=100ms MBIT=1000        the brief's chain is 2s and 100
 #   NODE=0-7 OTHERS=8-LAST          the cores of the node, and of its 12 neighbours and its callers
 #   FIO=1                           0 leaves out the disk's own limits, which take 20 s
+#   RELEASE=                        a checkout of 28fb20fa, to be run instead, on a state that it makes itself
 #   FLAGS=                          more flags of onenode run
 set -euo pipefail
 bench=$(cd "$(dirname "$0")" && pwd)
 step=${1:?say build, run or all} dir=${2:-/var/tmp/tessel-peak}
 onenode=$bench/onenode/onenode
 : "${RATE:=5000}" "${IDLE:=200}" "${LOADED:=1000}" "${STATE_GB:=300}" "${MACHINE_GB:=16}" "${INTERVAL:=100ms}" "${MBIT:=1000}"
-: "${NODE:=0-7}" "${OTHERS:=8-$(($(nproc --all) - 1))}" "${FIO:=1}" "${FLAGS:=}"
+: "${NODE:=0-7}" "${OTHERS:=8-$(($(nproc --all) - 1))}" "${FIO:=1}" "${FLAGS:=}" "${RELEASE:=}"
+
+# The release has no seams for scaling. So it is built to take the state's share from STATE_BYTES, to read
+# past the page cache as it would at full size, and not to see the cgroup, which stands for the machine.
+build_release() (
+	cd "$RELEASE"
+	edited=$(mktemp -d)
+	sed -e 's/^\t"context"$/&\n\t"strconv"/' -e '$a func scaledBytes() int { n, _ := strconv.Atoi(os.Getenv("STATE_BYTES")); return n }' \
+		-e 's/MemoryBytes: cfg.stateBytes(), PageCacheBytes: [^,]*,/MemoryBytes: scaledBytes(), PageCacheBytes: 1,/' node/node.go >"$edited/node.go"
+	sed 's/allowed, _ := memlimit.FromCgroup()/var allowed uint64/' node/runtime.go >"$edited/runtime.go"
+	jq -n --arg in "$edited" '{Replace: {"node/node.go": "\($in)/node.go", "node/runtime.go": "\($in)/runtime.go"}}' >"$edited/overlay.json"
+	go build -overlay "$edited/overlay.json" -o tessel ./cmd/tessel
+	go build -C bench -o "$maker" ./onenode
+	rm -r "$edited"
+)
 
 if [ "$step" != run ] || [ ! -x "$onenode" ]; then
 	go build -C "$bench" -o "$onenode" ./onenode
 fi
-if [ ! -e "$dir/cold/plan.json" ]; then
-	rm -rf "$dir/cold"
+data=cold maker=$onenode
+if [ -n "$RELEASE" ]; then
+	RELEASE=$(realpath "$RELEASE")
+	data=cold-release maker=$RELEASE/bench/onenode/onenode
+	[ "$step" = run ] && [ -x "$maker" ] || build_release
+fi
+if [ ! -e "$dir/$data/plan.json" ]; then
+	rm -rf "${dir:?}/$data"
 	mkdir -p "$dir"
-	"$onenode" prepare "$dir/cold" --history 170000 --windows 8 --full 1500 --future 6300 --state-mb 260
+	"$maker" prepare "$dir/$data" --history 170000 --windows 8 --full 1500 --future 6300 --state-mb 260
 fi
 [ "$step" != build ] || exit 0
 
-# The node's other parts and the page cache of its blocks get 540 MB, which does not shrink with the state.
+# The node's other shares and its margin are 820 MB, which does not shrink with the state. A machine of 16 GB leaves them 1,900.
 # The state gets its share of the machine, for the keys and values that it will have at the end.
-keys=$(jq .Workload.Keys "$dir/cold/plan.json")
-limit=$((540 + (keys + (IDLE + LOADED) * 2520) * 128 * MACHINE_GB / STATE_GB / 1000000))
+state_mb=$((($(jq .Workload.Keys "$dir/$data/plan.json") + (IDLE + LOADED) * 2520) * 128 / 1000000))
+limit=$((820 + state_mb * MACHINE_GB / STATE_GB))
+node=("$onenode" scaled --state-gb "$STATE_GB" --machine-gb "$MACHINE_GB")
+if [ -n "$RELEASE" ]; then
+	# Its default budget gives the state 500 MiB on any machine, and Go 732 more. The rest is page cache.
+	share=$(((500 << 20) / 1000 * state_mb / STATE_GB))
+	node=(env STATE_BYTES=$share GOMEMLIMIT=$(((732 << 20) + share)) "$RELEASE/tessel")
+fi
 output=$(mktemp)
 trap 'rm -f "$output"' EXIT
 [ "$FIO" = 0 ] || "$bench/disk.sh" "$dir" | tee "$output"
@@ -42,9 +69,10 @@ status=0
 cd "$dir"
 # shellcheck disable=SC2086 # FLAGS is several words
 unshare -n bash -c 'ip link set lo up && exec "$@"' - taskset -c "$OTHERS" "$onenode" run --cold --neighbours 12 --interval "$INTERVAL" --mbit "$MBIT" \
-	--warmup 6 --idle "$IDLE" --loaded "$LOADED" --rate "$RATE" $FLAGS cold \
-	"$bench/limited.sh" $limit taskset -c "$NODE" "$onenode" scaled --state-gb "$STATE_GB" --machine-gb "$MACHINE_GB" 2>&1 | tee -a "$output" || status=$?
+	--warmup 6 --idle "$IDLE" --loaded "$LOADED" --rate "$RATE" $FLAGS "$data" \
+	"$bench/limited.sh" $limit taskset -c "$NODE" "${node[@]}" 2>&1 | tee -a "$output" || status=$?
 
+[ -z "$RELEASE" ] || echo "state scaled_mb=$((share / 1000000))" >>"$output"
 awk -v rate="$RATE" -v limit=$limit -v state="$STATE_GB" -v machine="$MACHINE_GB" '
 	/^(idle|loaded|queries|state) / { phase = $1 }
 	/^reads of 8 KiB/ { disk = $9 " reads a second" }

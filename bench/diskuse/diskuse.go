@@ -15,6 +15,11 @@ import (
 // memory would not count the pages that another process has read or written.
 func DropCache(dir string) error {
 	unix.Sync()
+	return Evict(dir)
+}
+
+// Evict is DropCache for the pages that are clean already.
+func Evict(dir string) error {
 	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return err
