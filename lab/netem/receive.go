@@ -38,6 +38,17 @@ func (c *Conn) ReadFrom(b []byte) (int, net.Addr, error) {
 	return copy(b, p.buf[:p.len]), c.lastFrom, nil
 }
 
+// ReadBatch is ReadFrom for all the packets that come out together, as a real node's socket has them.
+func (c *Conn) ReadBatch(messages []ipv4.Message, _ int) (n int, err error) {
+	for ; n < len(messages) && (n == 0 || len(c.due) > 0); n++ {
+		m := &messages[n]
+		if m.N, m.Addr, err = c.ReadFrom(m.Buffers[0]); err != nil {
+			break
+		}
+	}
+	return n, err
+}
+
 // next returns the packets that are due, or else sets the alarm.
 func (c *Conn) next() ([]packet, error) {
 	c.receiving.Lock()
@@ -65,7 +76,7 @@ func (c *Conn) next() ([]packet, error) {
 	c.arrivals.Set(alarm.OnTick(alarm.Now() + wait))
 	// What the carrier brings in a short wait is not due before its end.
 	c.watching = wait+alarm.Tick > c.shortestPath/heldShare
-	return nil, c.arrivals.Watch(c.raw, c.watching)
+	return nil, c.arrivals.Watch(c.watching, c.raw)
 }
 
 // enterDownlink moves the packets that have arrived into the downlink, and returns when one next has to move.

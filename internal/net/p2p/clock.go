@@ -5,16 +5,17 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/net/udp"
 	"github.com/tessel-network/tessel/internal/util/alarm"
 )
 
-// clock is a heap of the machine's timers under one alarm. Runtime timers
+// clock is a heap of the machine's timers under that of the sockets' reader. Runtime timers
 // would each fire on a goroutine of their own, in no fixed order.
 type clock struct {
 	timers []*timer
 	made   uint64
-	alarm  *alarm.Alarm
-	first  *timer // that the alarm is set for
+	reader *udp.Reader
+	first  *timer // that the reader is to wake for
 }
 
 type timer struct {
@@ -41,12 +42,7 @@ func (t *timer) Stop() {
 	}
 }
 
-func (n *Network) runClock() {
-	for n.clock.alarm.Wait() && n.Call(n.clock.fire) {
-	}
-}
-
-// arm sets the alarm at the end of a turn. A timer that is not yet due waits for a tick, as the sockets do.
+// arm sets the reader's timer at the end of a turn. A timer that is not yet due waits for a tick, as the sockets do.
 func (c *clock) arm() {
 	var first *timer
 	if len(c.timers) > 0 {
@@ -55,11 +51,11 @@ func (c *clock) arm() {
 	switch {
 	case first == c.first:
 	case first == nil:
-		c.alarm.Set(alarm.Never)
+		c.reader.SetTimer(alarm.Never)
 	case first.due <= alarm.Now():
-		c.alarm.Set(first.due)
+		c.reader.SetTimer(first.due)
 	default:
-		c.alarm.Set(alarm.OnTick(first.due))
+		c.reader.SetTimer(alarm.OnTick(first.due))
 	}
 	c.first = first
 }
@@ -68,6 +64,7 @@ func (c *clock) arm() {
 // turn, so a timer that renews itself at once cannot shut out the readers.
 func (c *clock) fire() {
 	now, last := alarm.Now(), c.made
+	c.first = nil
 	for len(c.timers) > 0 && c.timers[0].due <= now && c.timers[0].order <= last {
 		heap.Pop(c).(*timer).f()
 	}

@@ -3,7 +3,6 @@ package p2p
 import (
 	"net"
 	"net/netip"
-	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,7 +21,6 @@ type polledSocket struct {
 	udp.Socket
 	other    *polledSocket
 	underWay atomic.Int64 // bytes that the other has sent, and this one has not read
-	stopped  atomic.Bool
 }
 
 func (s *polledSocket) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, err error) {
@@ -34,9 +32,6 @@ func (s *polledSocket) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int,
 
 func (s *polledSocket) ReadBatch(messages []ipv4.Message, _ int) (n int, err error) {
 	for n == 0 && err == nil {
-		if s.stopped.Load() {
-			return 0, os.ErrDeadlineExceeded
-		}
 		if s.underWay.Load() <= 0 {
 			time.Sleep(alarm.Tick)
 		}
@@ -48,19 +43,13 @@ func (s *polledSocket) ReadBatch(messages []ipv4.Message, _ int) (n int, err err
 	return n, err
 }
 
-// SetReadDeadline is how quic-go ends its reader.
-func (s *polledSocket) SetReadDeadline(time.Time) error {
-	s.stopped.Store(true)
-	return nil
-}
-
 // start makes a host on the socket. Its timers too are polled, as their alarm is the kernel's.
 func (s *polledSocket) start(t *testing.T) *host {
 	h := start(t, Config{NoTCP: true, NoDatagrams: true, ListenUDP: func(at netip.AddrPort) (_ net.PacketConn, err error) {
 		s.Socket, err = udp.Listen(net.UDPAddrFromAddrPort(at))
 		return s, err
 	}})
-	h.clock.alarm.Close()
+	h.clock.reader.Close()
 	h.spawn(func() {
 		for h.Call(h.clock.fire) {
 			time.Sleep(alarm.Tick)

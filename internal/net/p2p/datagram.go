@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quic-go/quic-go"
+	"golang.org/x/net/ipv4"
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
@@ -16,7 +17,7 @@ import (
 )
 
 // This file drives package datagram. No goroutine stands between it and the machine:
-// the socket's reader opens a datagram and takes the turn, and whoever has the turn
+// the socket's reader opens a batch of datagrams and takes the turn, and whoever has the turn
 // seals and sends at its end. Only history is decoded on a goroutine of its own.
 
 // transport is what the connections' datagrams share. It belongs to the turn.
@@ -256,52 +257,90 @@ func (c *conn) wireBytes() (in, out uint64) {
 	return in + c.carrier.received, out + c.carrier.sent
 }
 
-// divert takes the datagrams out of what a socket's reader has for QUIC.
-func (q *quicPorts) divert(packet []byte) bool {
-	if len(packet) == 0 || packet[0] != datagram.Mark {
-		return false
-	}
-	q.divertDatagram(packet)
-	return true
+// opened is a datagram that has passed every check that needs no turn.
+type opened struct {
+	carrier *carrier
+	run     datagram.Run
+	content []byte
+	bytes   int
 }
 
-func (q *quicPorts) divertDatagram(packet []byte) {
+// decoded is a delivery on its way to the machine.
+type decoded struct {
+	datagram.Delivery
+	carrier  *carrier
+	messages []wire.Message
+	err      error
+	pause    time.Duration // for which the peer's control messages must wait
+}
+
+// sorter returns what takes a port's packets, on one goroutine. QUIC's go to its inbox, and the datagrams share a turn.
+func (q *quicPorts) sorter(port *udpPort) func([]ipv4.Message) {
+	var datagrams []opened
+	var whole []decoded
+	return func(batch []ipv4.Message) {
+		arrival := transportTime()
+		for i := range batch {
+			packet := batch[i].Buffers[0][:batch[i].N]
+			if len(packet) == 0 || packet[0] != datagram.Mark {
+				port.inbox.put(&batch[i])
+			} else if d, ok := q.openDatagram(packet); ok {
+				datagrams = append(datagrams, d)
+			}
+		}
+		if len(datagrams) == 0 {
+			return
+		}
+		n := datagrams[0].carrier.conn.network
+		n.Call(func() {
+			now := transportTime()
+			for i := range datagrams {
+				whole = datagrams[i].receive(now, arrival, whole)
+			}
+		})
+		n.deliver(whole)
+		clear(datagrams)
+		clear(whole)
+		datagrams, whole = datagrams[:0], whole[:0]
+	}
+}
+
+func (q *quicPorts) openDatagram(packet []byte) (d opened, ok bool) {
 	id, ok := datagram.KeyID(packet)
 	if !ok {
-		return
+		return d, false
 	}
-	if k, ok := q.carriers.Load(id); ok {
-		k.(*carrier).receive(packet)
+	found, ok := q.carriers.Load(id)
+	if !ok {
+		return d, false
 	}
-}
-
-func (k *carrier) receive(packet []byte) {
-	arrival := transportTime()
+	k := found.(*carrier)
 	k.opening.Lock()
 	seq, plain, ok := k.opener.Open(packet)
 	// Defence: a replayed datagram does not count against its first sender.
 	ok = ok && k.replays.Admit(seq)
 	k.opening.Unlock()
 	if !ok {
-		return
+		return d, false
 	}
 	// Defence: short datagrams count as tiny frames.
 	if len(packet) < paidFrameBytes {
 		k.conn.account.chargeFrames(1)
 	}
-	run, content, ok := datagram.Parse(seq, plain)
-	if !ok {
-		return
+	d.carrier, d.bytes = k, len(packet)
+	d.run, d.content, ok = datagram.Parse(seq, plain)
+	return d, ok
+}
+
+// receive appends the messages that the datagram completes.
+func (d *opened) receive(now, arrival time.Duration, whole []decoded) []decoded {
+	k := d.carrier
+	k.received += uint64(d.bytes) + headerBytes(k.conn.remote)
+	if !k.listening() || (d.run.Class == datagram.Control && arrival < k.deafUntil) {
+		return whole
 	}
 	var few [1]datagram.Delivery
-	deliveries := few[:0]
-	k.conn.network.Call(func() {
-		k.received += uint64(len(packet)) + headerBytes(k.conn.remote)
-		if k.listening() && (run.Class != datagram.Control || arrival >= k.deafUntil) {
-			deliveries = k.divideDeliveries(k.link.Receive(transportTime(), arrival, &run, content, deliveries))
-		}
-	})
-	k.deliver(deliveries)
+	return k.divideDeliveries(k.link.Receive(now, arrival, &d.run, d.content, few[:0]), whole)
 }
 
 // receiveTunnel returns how long the stream's reader must pause.
@@ -311,23 +350,22 @@ func (k *carrier) receiveTunnel(t *wire.Tunnel, frameBytes int) time.Duration {
 		k.opener.Follow(t.Seq)
 	}
 	k.opening.Unlock()
-	var deliveries []datagram.Delivery
+	var whole []decoded
 	k.conn.network.Call(func() {
 		k.conn.streams[wire.Live].arrived.Add(-int64(frameBytes)) // the link counts it
 		if k.listening() {
-			deliveries = k.divideDeliveries(k.link.ReceiveTunnel(transportTime(), t, nil))
+			whole = k.divideDeliveries(k.link.ReceiveTunnel(transportTime(), t, nil), nil)
 		}
 	})
-	return k.deliver(deliveries)
+	return k.conn.network.deliver(whole)
 }
 
 // Defence: a stranger's datagrams are not read.
 func (k *carrier) listening() bool { return !k.conn.closing && !k.conn.peer.Stranger }
 
-// divideDeliveries passes history to its decoder, and returns the rest.
-func (k *carrier) divideDeliveries(deliveries []datagram.Delivery) []datagram.Delivery {
+// divideDeliveries passes history to its decoder, and appends the rest.
+func (k *carrier) divideDeliveries(deliveries []datagram.Delivery, rest []decoded) []decoded {
 	defer k.charge()
-	rest := deliveries[:0]
 	for _, d := range deliveries {
 		if d.Lost != 0 {
 			k.arriving.passedOver()
@@ -335,7 +373,7 @@ func (k *carrier) divideDeliveries(deliveries []datagram.Delivery) []datagram.De
 		if d.Class == datagram.History {
 			k.history = append(k.history, d)
 		} else {
-			rest = append(rest, d)
+			rest = append(rest, decoded{Delivery: d, carrier: k})
 		}
 	}
 	if len(k.history) > 0 && !k.decoding {
@@ -364,63 +402,74 @@ func (k *carrier) charge() {
 // at a time, so that none is decoded after the peer has been closed.
 func (k *carrier) decodeHistory() {
 	for k.historyRate.Wait(k.conn.ctx, 1) == nil {
-		var next []datagram.Delivery
+		var next []decoded
 		k.conn.network.Call(func() {
 			k.decoding = len(k.history) > 0
 			if k.decoding {
-				next = append(next, k.history[0])
+				next = append(next, decoded{Delivery: k.history[0], carrier: k})
 				k.history[0], k.history = datagram.Delivery{}, k.history[1:]
 			}
 		})
 		if next == nil {
 			return
 		}
-		k.deliver(next)
+		k.conn.network.deliver(next)
 	}
 }
 
 // deliver decodes messages, which hashes them and so is not for a turn, and hands
-// them to the machine. It returns how long the peer's control messages must wait.
-func (k *carrier) deliver(deliveries []datagram.Delivery) (pause time.Duration) {
-	n := k.conn.network
-	for _, d := range deliveries {
-		var messages []wire.Message
-		var err error
-		if d.Lost != 0 {
-			messages = append(messages, inPlaceOf(d.Lost))
-		} else {
-			err = d.Decode(func(m wire.Message, size int) {
-				n.traffic.received[m.Kind()].add(size)
-				messages = append(messages, m)
-			})
-		}
-		if d.Class == datagram.Control && !k.controlRate.Allow(len(messages)) {
-			pause = n.surplus.Reserve(len(messages))
-		}
-		n.Call(func() { k.hand(d, messages, err, pause) })
+// them to the machine. It returns the longest that a peer's control messages must wait.
+func (n *Network) deliver(whole []decoded) (pause time.Duration) {
+	if len(whole) == 0 {
+		return 0
 	}
+	for i := range whole {
+		whole[i].decode()
+		pause = max(pause, whole[i].pause)
+	}
+	n.Call(func() {
+		for i := range whole {
+			whole[i].hand()
+		}
+	})
 	return pause
 }
 
-func (k *carrier) hand(d datagram.Delivery, messages []wire.Message, err error, pause time.Duration) {
+func (d *decoded) decode() {
+	n := d.carrier.conn.network
+	if d.Lost != 0 {
+		d.messages = append(d.messages, inPlaceOf(d.Lost))
+	} else {
+		d.err = d.Decode(func(m wire.Message, size int) {
+			n.traffic.received[m.Kind()].add(size)
+			d.messages = append(d.messages, m)
+		})
+	}
+	if d.Class == datagram.Control && !d.carrier.controlRate.Allow(len(d.messages)) {
+		d.pause = n.surplus.Reserve(len(d.messages))
+	}
+}
+
+func (d *decoded) hand() {
+	k := d.carrier
 	c, n := k.conn, k.conn.network
 	if c.closing {
 		return
 	}
 	if d.Class == datagram.History {
-		k.link.Handled(d)
+		k.link.Handled(d.Delivery)
 		k.charge()
 	}
-	if err != nil {
-		n.machine.Garbled(c.peer, err)
+	if d.err != nil {
+		n.machine.Garbled(c.peer, d.err)
 		n.Close(c.peer)
 		return
 	}
-	if pause > 0 {
+	if d.pause > 0 {
 		c.peer.Slowed = tooManyMessages
-		k.deafUntil = transportTime() + pause
+		k.deafUntil = transportTime() + d.pause
 	}
-	for _, m := range messages {
+	for _, m := range d.messages {
 		if !c.closing {
 			c.received(m)
 		}

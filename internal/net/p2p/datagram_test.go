@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/ipv4"
+
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -200,11 +202,16 @@ func TestAFloodOfShortDatagramsEndsTheConnection(t *testing.T) {
 	var c *conn
 	b.Call(func() { c = b.conns[toA] })
 	for _, packet := range signals(a, toB, 10*unpaidFrameBurst) {
-		b.quic.divert(packet)
+		b.arrive(packet)
 	}
 	if cause := context.Cause(c.account.ended); cause != errFragmenting {
 		t.Errorf("the connection has ended with: %v", cause)
 	}
+}
+
+// arrive stands for the listening socket's reader.
+func (h *host) arrive(packet []byte) {
+	h.quic.sorter(h.quic.listening)([]ipv4.Message{{Buffers: [][]byte{packet}, N: len(packet)}})
 }
 
 // signals seals the shortest datagrams, numbered from 1.
@@ -226,7 +233,7 @@ func TestReplayingAPeersDatagramCostsThatPeerNothing(t *testing.T) {
 	var c *conn
 	b.Call(func() { c = b.conns[toA] })
 	for range 10 * unpaidFrameBurst {
-		b.quic.divert(bytes.Clone(overheard))
+		b.arrive(bytes.Clone(overheard))
 	}
 	b.Call(func() {
 		if cause := context.Cause(c.account.ended); cause != nil || c.carrier.received > 10_000 { // the link sends a few of its own

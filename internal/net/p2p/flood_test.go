@@ -181,7 +181,7 @@ func TestNothingMoreIsDecodedForAPeerThatHasBeenClosed(t *testing.T) {
 						r.Seq++
 						answers = k.link.Receive(transportTime(), transportTime(), &r, content, answers)
 					}
-					k.divideDeliveries(answers)
+					k.divideDeliveries(answers, nil)
 				})
 			} else {
 				a.Call(func() {

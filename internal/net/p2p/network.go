@@ -31,7 +31,7 @@ import (
 	basichost "github.com/libp2p/go-libp2p/p2p/host/basic"
 
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/util/alarm"
+	"github.com/tessel-network/tessel/internal/net/udp"
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -128,6 +128,7 @@ func Listen(cfg Config) (*Network, error) {
 	}
 	n.startTransport()
 	n.startWorkers()
+	go n.clock.reader.Run(func() { n.Call(n.clock.fire) })
 	return n, nil
 }
 
@@ -146,7 +147,7 @@ func bind(cfg Config) (*Network, error) {
 		byID:    map[wire.PeerID]*conn{},
 	}
 	var err error
-	if n.clock.alarm, err = alarm.New(); err != nil {
+	if n.clock.reader, err = udp.NewReader(); err != nil {
 		return nil, err
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
@@ -160,7 +161,6 @@ func bind(cfg Config) (*Network, error) {
 // Start makes the machine, in a turn of its own, and begins to accept peers.
 func (n *Network) Start(build func(machine.Env) machine.Machine) {
 	n.Call(func() { n.machine = build(n) })
-	n.routines.Go(n.runClock)
 	if n.quic != nil {
 		n.Call(n.endMovedConnections)
 	}
@@ -213,12 +213,12 @@ func (n *Network) Shutdown() {
 		return
 	}
 	n.stop()
-	n.clock.alarm.Close()
 	for q := range n.workers {
 		n.workers[q].close()
 	}
 	n.routines.Wait()
 	n.closeHost()
+	n.clock.reader.Close()
 }
 
 // Now implements machine.Env.

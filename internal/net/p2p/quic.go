@@ -41,12 +41,14 @@ type quicPorts struct {
 	handshakes places
 	memory     *memoryBudget
 	partners   partners
-	carriers   sync.Map // from the id of its key to a *carrier
+	carriers   sync.Map       // from the id of its key to a *carrier
+	reading    sync.WaitGroup // the socket of Config.ListenUDP
 }
 
 // udpPort is a socket, and the QUIC connections on it.
 type udpPort struct {
 	socket    net.PacketConn
+	inbox     *inbox
 	transport *quic.Transport
 }
 
@@ -61,7 +63,7 @@ func (n *Network) listenQUIC(connections *swarm.Swarm, key crypto.PrivKey) error
 	q := &quicPorts{gate: n.gate, memory: n.memory}
 	n.quic = q
 	n.onClose(q)
-	if err := q.open(n.cfg); err != nil {
+	if err := q.open(n.cfg, n.clock.reader); err != nil {
 		return err
 	}
 	n.self.At = netip.AddrPortFrom(n.self.At.Addr(), addrPortOf(q.listening.socket.LocalAddr()).Port())
@@ -105,13 +107,14 @@ func timelessCertificate() *x509.Certificate {
 	}
 }
 
-func (q *quicPorts) open(cfg Config) error {
+func (q *quicPorts) open(cfg Config, reader *udp.Reader) error {
 	anyone := func(netip.Addr) bool { return true }
 	if cfg.ListenUDP != nil {
 		socket, err := cfg.ListenUDP(cfg.Listen)
 		if err == nil {
 			q.listening = q.newPort(socket, resetKey(cfg, "listening"), anyone)
 			q.dialling = q.listening
+			q.reading.Go(func() { udp.ReadAlone(socket, q.sorter(q.listening)) })
 		}
 		return err
 	}
@@ -120,11 +123,13 @@ func (q *quicPorts) open(cfg Config) error {
 		return err
 	}
 	q.listening = q.newPort(socket, resetKey(cfg, "listening"), anyone)
+	reader.Add(socket, q.sorter(q.listening))
 	socket, err = openDialSocket(cfg)
 	if err != nil {
 		return err
 	}
 	q.dialling = q.newPort(socket, resetKey(cfg, "dialling"), q.partners.expectsSource)
+	reader.Add(socket, q.sorter(q.dialling))
 	return nil
 }
 
@@ -153,8 +158,9 @@ func openDialSocket(cfg Config) (udp.Socket, error) {
 type leaveKey struct{}
 
 func (q *quicPorts) newPort(socket net.PacketConn, resetKey *quic.StatelessResetKey, welcome func(netip.Addr) bool) *udpPort {
-	return &udpPort{socket, &quic.Transport{
-		Conn:                yielding(socket, q.divert),
+	inbox := newInbox(socket)
+	return &udpPort{socket, inbox, &quic.Transport{
+		Conn:                inbox.conn(),
 		StatelessResetKey:   resetKey,
 		VerifySourceAddress: func(net.Addr) bool { return q.gate.mustVerify(&q.handshakes) },
 		ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
@@ -275,9 +281,11 @@ func (q *quicPorts) ReadNonQUICPacket(context.Context, []byte) (int, net.Addr, e
 // Close implements quicreuse.QUICTransport.
 func (q *quicPorts) Close() error {
 	for _, port := range q.all() {
+		port.inbox.end()
 		port.transport.Close()
 		port.socket.Close()
 	}
+	q.reading.Wait()
 	return nil
 }
 

@@ -47,11 +47,10 @@ func (m *moderator) received(now time.Duration, packets int) {
 	}
 }
 
-// pauseUntil returns the next tick, or zero to wait for a packet. All sockets
-// have the same ticks, and so share a wake-up.
+// pauseUntil returns the next tick, or alarm.Never to wait for a packet.
 func (m *moderator) pauseUntil(now time.Duration) time.Duration {
 	if m.streak < burstPackets || now-m.last > 3*readTick/2 || now-m.flooded < 3*readTick {
-		return 0
+		return alarm.Never
 	}
 	return now.Truncate(readTick) + readTick
 }

@@ -13,8 +13,7 @@ import (
 type Socket interface {
 	quic.OOBCapablePacketConn
 	SetWriteBuffer(bytes int) error
-	// ReadBatch waits for packets, and reads each into the first buffer of a message.
-	ReadBatch(messages []ipv4.Message, flags int) (int, error)
+	batchReader
 	// Poll is ReadBatch for the packets that have come already.
 	Poll(messages []ipv4.Message) (int, error)
 	// Offer sends a run of equal datagrams. It reports false if it had room for none of them; any other failure is a loss.
@@ -22,6 +21,12 @@ type Socket interface {
 	// OfferFrom is Offer from one of the addresses of a socket that is bound to all.
 	OfferFrom(from Source, datagrams []byte, each int, to *net.UDPAddr) bool
 	Refusals() Refusals
+}
+
+type batchReader interface {
+	// ReadBatch waits for packets, and reads each into the first buffer of a message.
+	// When the same messages are given again, only those that were filled may have new buffers.
+	ReadBatch(messages []ipv4.Message, flags int) (int, error)
 }
 
 // Source is a control message that names the address to send from. Nil leaves the choice to the kernel.

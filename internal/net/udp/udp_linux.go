@@ -39,10 +39,16 @@ type moderatedUDP struct {
 	alarm   *alarm.Alarm
 	emptied bool // the last read left nothing in the socket
 	moderator
-	headers [8]multiHeader
-	vectors [8]unix.Iovec
-	names   [8]unix.RawSockaddrInet6
-	sender  *net.UDPAddr // of the last packet, and mostly of the next
+	headers [batchPackets]multiHeader
+	vectors [batchPackets]unix.Iovec
+	names   [batchPackets]unix.RawSockaddrInet6
+	senders map[netip.AddrPort]*net.UDPAddr // of late, which spares an allocation for each packet
+
+	// Of the last Poll. Keeping these spares the next one the headers that are as they were, and a closure.
+	messages []ipv4.Message
+	filled   int
+	errno    syscall.Errno
+	receive  func(fd uintptr)
 }
 
 // multiHeader is Linux's struct mmsghdr.
@@ -54,7 +60,8 @@ type multiHeader struct {
 // adopt takes over a socket, and closes the original.
 func adopt(c *net.UDPConn) (_ Socket, err error) {
 	defer c.Close()
-	s := &moderatedUDP{local: c.LocalAddr().(*net.UDPAddr)}
+	s := &moderatedUDP{local: c.LocalAddr().(*net.UDPAddr), senders: map[netip.AddrPort]*net.UDPAddr{}}
+	s.receive = s.receiveMany
 	var copied int
 	raw, _ := c.SyscallConn() // fails only for a nil socket
 	failed := raw.Control(func(fd uintptr) { copied, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
@@ -87,14 +94,14 @@ func (s *moderatedUDP) ReadBatch(messages []ipv4.Message, _ int) (n int, err err
 	failed := s.alarm.Await(func() (done bool) {
 		now := alarm.Now()
 		pause := s.pauseUntil(now)
-		if !s.emptied || pause == 0 {
+		if !s.emptied || pause == alarm.Never {
 			n, err = s.Poll(messages)
 		}
 		s.emptied = n > 0 && n < min(len(messages), len(s.headers))
 		if n > 0 {
 			s.received(now, n)
 		} else if err == nil {
-			if err = s.alarm.Watch(s.socket, pause == 0); pause != 0 {
+			if err = s.alarm.Watch(pause == alarm.Never, s.socket); pause != alarm.Never {
 				s.alarm.Set(pause)
 			}
 		}
@@ -108,30 +115,44 @@ func (s *moderatedUDP) ReadBatch(messages []ipv4.Message, _ int) (n int, err err
 
 func (s *moderatedUDP) Poll(messages []ipv4.Message) (int, error) {
 	messages = messages[:min(len(messages), len(s.headers))]
-	for i, m := range messages {
-		s.headers[i].Msghdr = message(&s.vectors[i], m.Buffers[0], m.OOB, &s.names[i], unix.SizeofSockaddrInet6)
+	stale := messages
+	if len(messages) == len(s.messages) && &messages[0] == &s.messages[0] {
+		stale = messages[:s.filled]
 	}
-	var n uintptr
-	var errno syscall.Errno
-	closed := s.socket.Control(func(fd uintptr) {
-		n, _, errno = unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&s.headers)), uintptr(len(messages)), unix.MSG_DONTWAIT, 0, 0)
-	})
-	if closed != nil || errno == unix.EAGAIN {
+	for i := range stale {
+		s.headers[i].Msghdr = message(&s.vectors[i], stale[i].Buffers[0], stale[i].OOB, &s.names[i], unix.SizeofSockaddrInet6)
+	}
+	s.messages, s.filled = messages, 0
+	if closed := s.socket.Control(s.receive); closed != nil || s.errno == unix.EAGAIN {
 		return 0, closed
-	} else if errno != 0 {
-		return 0, os.NewSyscallError("recvmmsg", errno)
+	} else if s.errno != 0 {
+		return 0, os.NewSyscallError("recvmmsg", s.errno)
 	}
-	for i := range n {
+	for i := range s.filled {
 		m, h := &messages[i], &s.headers[i]
-		m.N = int(h.length)
-		m.NN = int(h.Controllen)
-		m.Flags = int(h.Flags)
-		if from := decodeName(&s.names[i]); from != s.sender.AddrPort() {
-			s.sender = net.UDPAddrFromAddrPort(from)
-		}
-		m.Addr = s.sender
+		m.N, m.NN, m.Flags, m.Addr = int(h.length), int(h.Controllen), int(h.Flags), s.sender(decodeName(&s.names[i]))
 	}
-	return int(n), nil
+	return s.filled, nil
+}
+
+func (s *moderatedUDP) receiveMany(fd uintptr) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&s.headers)), uintptr(len(s.messages)), unix.MSG_DONTWAIT, 0, 0)
+	if s.errno = errno; errno == 0 {
+		s.filled = int(n)
+	}
+}
+
+func (s *moderatedUDP) sender(at netip.AddrPort) *net.UDPAddr {
+	const most = 256
+	known := s.senders[at]
+	if known == nil {
+		if len(s.senders) == most {
+			clear(s.senders)
+		}
+		known = net.UDPAddrFromAddrPort(at)
+		s.senders[at] = known
+	}
+	return known
 }
 
 func message(vector *unix.Iovec, b, oob []byte, name *unix.RawSockaddrInet6, nameBytes uint32) unix.Msghdr {

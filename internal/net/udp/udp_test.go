@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/util/alarm"
 )
 
 func TestOnlyAThickFlowWaitsForATick(t *testing.T) {
@@ -27,10 +29,10 @@ func TestOnlyAThickFlowWaitsForATick(t *testing.T) {
 			now += c.apart
 			m.received(now, 1)
 		}
-		if until := m.pauseUntil(now); (until != 0) != c.pauses || until > now+readTick {
+		if until := m.pauseUntil(now); (until != alarm.Never) != c.pauses || (c.pauses && until > now+readTick) {
 			t.Errorf("%s: pauses until %v at %v", name, until, now)
 		}
-		if m.pauseUntil(now+2*readTick) != 0 {
+		if m.pauseUntil(now+2*readTick) != alarm.Never {
 			t.Errorf("%s: still ticking after the flow has ended", name)
 		}
 	}

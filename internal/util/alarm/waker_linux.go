@@ -60,8 +60,8 @@ func (w *waker) Await(done func() bool) error {
 // SetDeadline makes Await fail at a time.
 func (w *waker) SetDeadline(t time.Time) error { return w.epoll.SetReadDeadline(t) }
 
-// Watch says whether a packet in a socket is a wake-up too. It is for the goroutine that waits, and for one socket.
-func (w *waker) Watch(socket syscall.RawConn, wanted bool) error {
+// Watch says whether a packet in a socket is a wake-up too. It is for the goroutine that waits, and always for the same sockets.
+func (w *waker) Watch(wanted bool, sockets ...syscall.RawConn) (err error) {
 	if wanted == w.watching {
 		return nil
 	}
@@ -70,11 +70,14 @@ func (w *waker) Watch(socket syscall.RawConn, wanted bool) error {
 	if wanted {
 		change = unix.EPOLL_CTL_ADD
 	}
-	var errs [3]error
-	errs[0] = w.waits.Control(func(epoll uintptr) {
-		errs[1] = socket.Control(func(fd uintptr) {
-			errs[2] = unix.EpollCtl(int(epoll), change, int(fd), &unix.EpollEvent{Events: unix.EPOLLIN})
-		})
+	closed := w.waits.Control(func(epoll uintptr) {
+		for _, socket := range sockets {
+			var failed error
+			closed := socket.Control(func(fd uintptr) {
+				failed = unix.EpollCtl(int(epoll), change, int(fd), &unix.EpollEvent{Events: unix.EPOLLIN})
+			})
+			err = errors.Join(err, closed, failed)
+		}
 	})
-	return errors.Join(errs[:]...)
+	return errors.Join(err, closed)
 }

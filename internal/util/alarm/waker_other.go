@@ -51,7 +51,7 @@ func (w *waker) Await(done func() bool) error {
 }
 
 // Watch says whether every tick is a wake-up too, in which to look at a socket. Only the lab needs that here.
-func (w *waker) Watch(_ syscall.RawConn, wanted bool) error {
-	w.watching = wanted
+func (w *waker) Watch(wanted bool, sockets ...syscall.RawConn) error {
+	w.watching = wanted && len(sockets) > 0
 	return nil
 }
