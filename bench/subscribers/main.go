@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/tessel-network/tessel/internal/util/fdtable"
 )
 
 type options struct {
@@ -55,7 +57,9 @@ func (o *options) run() error {
 	if err != nil {
 		return err
 	}
-	debug.SetGCPercent(400) // collections would show up as the node's latency
+	// Collections, and a table that grows, would show up as the node's latency.
+	debug.SetGCPercent(400)
+	fdtable.Grow(1 << 14)
 	dir, err := os.MkdirTemp(o.Dir, "subscribers")
 	if err != nil {
 		return err
