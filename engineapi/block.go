@@ -4,9 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
-	"github.com/ethereum/go-ethereum/beacon/engine"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
 
@@ -28,6 +29,7 @@ type block struct {
 	ref
 	parent  common.Hash
 	carrier api.Tip
+	signed  time.Time // as the carrier is dated
 	// version is that of the engine_newPayload which takes params.
 	version int
 	params  []any
@@ -37,7 +39,7 @@ func fetchBlock(ctx context.Context, node *client.Client, at api.BlockID) (*bloc
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var carrier struct { // api.Block, without the cost of decoding its diff
-		Header       api.Tip       `json:"header"`
+		Header       api.Header    `json:"header"`
 		Transactions []chain.Bytes `json:"transactions"`
 	}
 	err := node.Call(ctx, "tessel_getBlock", map[string]any{"block": at}, &carrier)
@@ -46,11 +48,12 @@ func fetchBlock(ctx context.Context, node *client.Client, at api.BlockID) (*bloc
 	} else if err != nil {
 		return nil, fmt.Errorf("asking the node for block %s: %w", at, markSilence(err))
 	}
+	tip := api.Tip{Height: carrier.Header.Height, Hash: carrier.Header.Hash, Weight: carrier.Header.Weight}
 	b, err := decodeBlock(carrier.Transactions)
 	if err != nil {
-		return nil, fmt.Errorf("block %s does not carry an Ethereum block (is the node this rollup's?): %w", carrier.Header.Ref(), err)
+		return nil, fmt.Errorf("block %s does not carry an Ethereum block (is the node this rollup's?): %w", tip.Ref(), err)
 	}
-	b.carrier = carrier.Header
+	b.carrier, b.signed = tip, time.UnixMilli(int64(carrier.Header.TimeMs))
 	return b, nil
 }
 
@@ -69,11 +72,28 @@ func decodeBlock(body []chain.Bytes) (*block, error) {
 		return nil, err
 	}
 	h := parts.Header
-	payload := engine.BlockToExecutableData(types.NewBlockWithHeader(h), nil, nil, nil).ExecutionPayload
-	transactions, blobHashes, err := unwrap(parts.Transactions)
-	payload.Transactions, payload.Withdrawals = transactions, parts.Withdrawals
-
-	b := &block{ref: ref{payload.Number, payload.BlockHash}, parent: h.ParentHash}
+	bare, blobHashes, err := unwrap(parts.Transactions)
+	transactions := make([]hexutil.Bytes, len(bare))
+	for i := range bare {
+		transactions[i] = bare[i]
+	}
+	b := &block{ref: ref{h.Number.Uint64(), h.Hash()}, parent: h.ParentHash}
+	// A field that the block's fork lacks is left out, since some clients refuse a null.
+	payload := map[string]any{
+		"parentHash": h.ParentHash, "blockHash": b.hash, "blockNumber": hexutil.Uint64(b.number), "timestamp": hexutil.Uint64(h.Time),
+		"feeRecipient": h.Coinbase, "prevRandao": h.MixDigest, "extraData": hexutil.Bytes(h.Extra),
+		"stateRoot": h.Root, "receiptsRoot": h.ReceiptHash, "logsBloom": h.Bloom, "transactions": transactions,
+		"gasLimit": hexutil.Uint64(h.GasLimit), "gasUsed": hexutil.Uint64(h.GasUsed), "baseFeePerGas": (*hexutil.Big)(h.BaseFee),
+	}
+	if root := h.WithdrawalsHash; root != nil {
+		payload["withdrawals"] = append([]*types.Withdrawal{}, parts.Withdrawals...)
+		if len(parts.Withdrawals) == 0 && *root != types.EmptyWithdrawalsHash { // in the OP Stack since Isthmus, it is that of a contract's storage
+			payload["withdrawalsRoot"] = root
+		}
+	}
+	if h.ExcessBlobGas != nil {
+		payload["blobGasUsed"], payload["excessBlobGas"] = (*hexutil.Uint64)(h.BlobGasUsed), (*hexutil.Uint64)(h.ExcessBlobGas)
+	}
 	switch {
 	case h.SlotNumber != nil:
 		return nil, errors.New("forks after Osaka are not supported")
