@@ -82,6 +82,9 @@ func (c *Config) Check() error {
 	if _, err := c.contacts(&policies.Peers); err != nil {
 		return err
 	}
+	if c.ForwardRate < 0 {
+		return settingError{"forward-rate", errors.New("--forward-rate cannot be negative")}
+	}
 	for i, url := range c.Forward {
 		if err := forward.CheckURL(url); err != nil {
 			return settingError{"forward", fmt.Errorf("entry %d of --forward: %w", i+1, err)}

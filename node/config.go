@@ -179,6 +179,8 @@ type Config struct {
 	// Callers then need only this node; there is no gain to measure. It is empty because only the chain's
 	// operators know those URLs. Set it on a node that serves wallets. See journal/transactions.md.
 	Forward []string
+	// ForwardRate is how many transactions the node passes on in a second, of which one address may send a tenth. Zero means 1,000.
+	ForwardRate int
 	// TrustedProxies are believed when they say, in X-Forwarded-For, whom a call to RPC is from.
 	// Each of their clients then has its own share of the node; journal/fleet.md has the gain. It is
 	// empty because anybody can send that header. Set it to the addresses of your own proxies.

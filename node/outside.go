@@ -69,7 +69,7 @@ func (n *Node) newForwarder() *forward.Forwarder {
 	if len(n.cfg.Forward) == 0 {
 		return nil
 	}
-	forwarder := forward.New(forward.Config{URLs: n.cfg.Forward, Allow: n.cfg.AllowNet, Log: n.cfg.Log})
+	forwarder := forward.New(forward.Config{URLs: n.cfg.Forward, Rate: n.cfg.ForwardRate, Allow: n.cfg.AllowNet, Log: n.cfg.Log})
 	n.onClose(forwarder.Close)
 	return forwarder
 }

@@ -86,7 +86,8 @@ type settings struct {
 	// Off by default: see node.Config.Metrics and journal/bugs/B18-descriptors.md.
 	Metrics string `group:"Serving" placeholder:"HOST:PORT" help:"A port that serves only /metrics, /livez and /readyz."`
 	// Off by default: see node.Config.Forward and journal/transactions.md.
-	Forward []string `group:"Serving" placeholder:"URL" help:"The sequencer's URLs, to which tessel_sendTransaction passes transactions on. Repeat the flag, or use commas."`
+	Forward     []string `group:"Serving" placeholder:"URL" help:"The sequencer's URLs, to which tessel_sendTransaction passes transactions on. Repeat the flag, or use commas."`
+	ForwardRate int      `group:"Serving" default:"1000" placeholder:"N" help:"How many transactions to pass on in a second, of which one address may send a tenth (default ${default})."`
 	// Off by default: see node.Config.RPCOrigins and journal/operators.md.
 	RPCOrigin   []origin `group:"Serving" placeholder:"URL" help:"Web origins that may call the RPC, and names by which it may be called, or '*' for all."`
 	AdminSocket string   `group:"Serving" type:"path" placeholder:"PATH" help:"The Unix socket for admin methods (default DATADIR/admin.sock)."`
@@ -140,6 +141,7 @@ func (s *settings) nodeConfig() (node.Config, error) {
 		RPC:                  unlessOff(s.RPC),
 		Metrics:              unlessOff(s.Metrics),
 		Forward:              s.Forward,
+		ForwardRate:          s.ForwardRate,
 		AdminSocket:          adminSocket(s.AdminSocket, s.Datadir),
 	}
 	for _, allowed := range s.RPCOrigin {

@@ -35,6 +35,8 @@ const (
 // Config says where transactions go.
 type Config struct {
 	URLs []string
+	// Rate is in transactions a second, or zero for DefaultRate.
+	Rate int
 	// Allow, unless empty, is the only addresses that are dialled.
 	Allow []netip.Prefix
 	Log   *slog.Logger
@@ -70,7 +72,7 @@ func (t *target) wasCutOff() bool {
 
 // New takes URLs that have passed CheckURL. It connects when it is first used.
 func New(cfg Config) *Forwarder {
-	f := &Forwarder{dialer: namedial.Dialer{Net: *DialerWithin(cfg.Allow)}, log: cfg.Log}
+	f := &Forwarder{dialer: namedial.Dialer{Net: *DialerWithin(cfg.Allow)}, log: cfg.Log, quota: quota{rate: cfg.Rate}}
 	f.dialer.Net.Timeout = dialTimeout
 	f.http = newClient(&f.dialer)
 	for _, text := range cfg.URLs {

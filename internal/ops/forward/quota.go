@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"maps"
 	"net/netip"
 	"sync"
@@ -11,6 +12,8 @@ import (
 )
 
 const (
+	// DefaultRate is how many transactions a node forwards in a second.
+	DefaultRate = 1000
 	// A transaction counts once for each unitBytes that it begins.
 	unitBytes = 4 << 10
 	// maxUnderWay bounds the transactions that await a verdict, and so the sockets that they take.
@@ -25,8 +28,6 @@ const (
 )
 
 var (
-	nodeLimit = tokenbucket.Limit{Rate: 1000, Burst: 2000}
-
 	errCallerTooFast = api.ErrLimit.With("this address sends too many transactions; this one was not forwarded, so send it again later")
 	errNodeTooBusy   = api.ErrLimit.With("the node is forwarding all the transactions that it may; this one was not forwarded, so send it later or to another node")
 )
@@ -38,6 +39,7 @@ var (
 // those that have waited longest come first, which is an equal share again. Only a caller that
 // has been admitted gets an entry, so the node's own rate bounds the table.
 type quota struct {
+	rate     int // or zero for DefaultRate
 	mu       sync.Mutex
 	node     account
 	callers  map[netip.Prefix]*account
@@ -63,6 +65,7 @@ func (q *quota) admit(now time.Time, from netip.Prefix, bytes int) (done func(),
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	at, units := tokenbucket.At(now), float64((bytes+unitBytes-1)/unitBytes)
+	nodeLimit := tokenbucket.Limit{Rate: float64(cmp.Or(q.rate, DefaultRate)), Burst: 2 * float64(max(q.rate, DefaultRate))} // a smaller burst would leave a share less than one
 	share := nodeLimit.Scale(1 / float64(min(max(len(q.callers)+1, fewestShares), mostShares)))
 	if now.Sub(q.forgotAt) >= forgetPeriod {
 		q.forgotAt = now

@@ -41,6 +41,15 @@ func TestOneCallerIsHeldToItsRateBySize(t *testing.T) {
 	}
 }
 
+func TestAnOperatorsRateSetsEachCallersShare(t *testing.T) {
+	for rate, want := range map[int]int{100: 300, 5000: 6000} {
+		q := quota{rate: rate}
+		if got := forTenSeconds(func(now time.Time, _ int) int { return q.passes(now, 1, 100) }); got < want-1 || got > want {
+			t.Errorf("at a rate of %d, %d transactions passed, want %d", rate, got, want)
+		}
+	}
+}
+
 func TestACrowdIsHeldToTheNodesRateAndLeavesRoomForALightCaller(t *testing.T) {
 	var q quota
 	got := forTenSeconds(func(now time.Time, ms int) (passed int) {
