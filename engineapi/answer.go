@@ -2,9 +2,9 @@ package engineapi
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"io"
-	"slices"
 
 	"github.com/tessel-network/tessel/api"
 )
@@ -23,7 +23,7 @@ func (p *Proxy) act(ctx context.Context, m message) []*answer {
 	answers := make([]*answer, len(m.calls))
 	for i, c := range m.calls {
 		a := new(answer)
-		if !c.isServed() {
+		if !c.served {
 			a.err = api.ErrNoMethod.With("%.80q", c.Method)
 		} else if c.sends() {
 			a.result, a.err = p.send(ctx, c, m.arrived)
@@ -39,20 +39,39 @@ func (p *Proxy) act(ctx context.Context, m message) []*answer {
 	return answers
 }
 
-func refusing(m message, why error) []*answer {
-	return slices.Repeat([]*answer{{err: why}}, len(m.calls))
+// relayRest sends the client the calls that still need an answer, or as many as fit beside the witness. If that fails, it answers them.
+func (p *Proxy) relayRest(ctx context.Context, m message, answers []*answer) *replies {
+	var batch []call
+	for i, c := range m.calls {
+		if c.ID != nil && answers[i] == nil {
+			batch = append(batch, c)
+		}
+	}
+	if batch == nil {
+		return nil
+	}
+	r, err := p.relay(ctx, batch[:min(len(batch), maxBatchCalls-1)]...)
+	if err != nil {
+		refuseRest(answers, err)
+	}
+	return r
+}
+
+func refuseRest(answers []*answer, why error) {
+	for i := range answers {
+		answers[i] = cmp.Or(answers[i], &answer{err: why})
+	}
 }
 
 // reply writes the proxy's answers, and between them the client's to the other calls, as they come. After an error the reply is not whole.
-func (p *Proxy) reply(ctx context.Context, to io.Writer, m message, answers []*answer) error {
+func (p *Proxy) reply(ctx context.Context, to io.Writer, m message, answers []*answer, clients *replies) error {
+	defer func() { clients.close() }()
 	if m.err != nil {
 		_, err := to.Write(replyTo(nil, nil, m.err))
 		return err
 	}
 	out := bufio.NewWriter(to) // which keeps its first error for Flush
-	separator, room := "[", int64(maxReplyBytes)
-	clients := p.relay(ctx, m, answers)
-	defer clients.close()
+	separator, room, relayed := "[", maxReplyBytes, 0
 	for i, c := range m.calls {
 		if c.ID == nil {
 			continue
@@ -60,11 +79,17 @@ func (p *Proxy) reply(ctx context.Context, to io.Writer, m message, answers []*a
 			_, _ = out.WriteString(separator)
 			separator = ","
 		}
+		if answers[i] == nil {
+			if relayed++; relayed == maxBatchCalls {
+				clients.close()
+				clients = p.relayRest(ctx, message{calls: m.calls[i:]}, answers[i:])
+			}
+		}
 		if a := answers[i]; a != nil {
 			_, _ = out.Write(replyTo(c.ID, a.result, a.err))
 		} else if room <= 0 {
 			_, _ = out.Write(replyTo(c.ID, nil, errReplyTooLarge))
-		} else if written, err := clients.copyNext(out, c); err != nil {
+		} else if written, err := clients.copyNext(out); err != nil {
 			return err
 		} else {
 			room -= written

@@ -44,7 +44,7 @@ func fetchBlock(ctx context.Context, node *client.Client, at api.BlockID) (*bloc
 	}
 	err := node.Call(ctx, "tessel_getBlock", map[string]any{"block": at}, &carrier)
 	if errors.Is(err, api.ErrPruned) {
-		return nil, fmt.Errorf("the execution client needs block %s, which the node lacks; use a node with more --history and, on a moved chain, with --snapshot of the first state, or start the client from a newer copy of its data: %w", at, err)
+		return nil, fmt.Errorf("the execution client needs block %s, which the node lacks; use a node with more --history and, on a moved chain, with --snapshot of the first state, start the client from a newer copy of its data, or use --client-sync: %w", at, err)
 	} else if err != nil {
 		return nil, fmt.Errorf("asking the node for block %s: %w", at, markSilence(err))
 	}

@@ -21,7 +21,7 @@ func TestABatchOfTooManyCallsIsRefusedBeforeTheyAreDecoded(t *testing.T) {
 	text := []byte(batchOf(1_000_000, "{}"))
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	m := parseMessage(text)
+	m := parse(text)
 	runtime.ReadMemStats(&after)
 	if took := after.TotalAlloc - before.TotalAlloc; m.err == nil || took > uint64(len(text)) {
 		t.Errorf("%d bytes took %d to parse, and gave %v", len(text), took, m.err)

@@ -18,16 +18,10 @@ const markWithin = 1024
 // detour takes the calls that subscribe or unsubscribe out of a batch whose reply the proxy puts together.
 // Its other reads go to the client by HTTP, but these work only on the wallet's own WebSocket.
 type detour struct {
-	mu       sync.Mutex         // is held by the one batch that is under way
-	mark     string             // begins the ids of its calls, and is not known to the wallet
-	replies  chan []detourReply // closed once the client has hung up
+	mu       sync.Mutex          // is held by the one batch that is under way
+	mark     string              // begins the ids of its calls, and is not known to the wallet
+	replies  chan []clientsReply // closed once the client has hung up
 	passedOn chan struct{}
-}
-
-type detourReply struct {
-	ID     string          `json:"id"`
-	Result json.RawMessage `json:"result"`
-	Error  *ethereumError  `json:"error"`
 }
 
 func (d *detour) owns(message *bufio.Reader) bool {
@@ -37,7 +31,7 @@ func (d *detour) owns(message *bufio.Reader) bool {
 
 // deliver returns once the wallet has the replies, so that no notification overtakes its subscription's id.
 func (d *detour) deliver(ctx context.Context, message io.Reader) error {
-	var replies []detourReply
+	var replies []clientsReply
 	text, err := io.ReadAll(message)
 	if err == nil {
 		err = json.Unmarshal(text, &replies)
@@ -64,7 +58,7 @@ func (s *socket) subscribeAndReply(ctx context.Context, m message, answers []*an
 			batch, byID[id] = append(batch, c), answers[i]
 		}
 	}
-	if epoch := s.cfg.Epoch(); batch != nil && !s.isCatchingUp() {
+	if epoch := s.cfg.Epoch(); batch != nil && s.admit(ctx) == nil {
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		s.joinEpoch(ctx, m, epoch)
@@ -88,5 +82,5 @@ func (s *socket) subscribeAndReply(ctx context.Context, m message, answers []*an
 			}
 		}
 	}
-	return s.write(ctx, func(to io.Writer) error { return s.reply(ctx, to, m, answers) })
+	return s.write(ctx, func(to io.Writer) error { return s.reply(ctx, to, m, answers, s.relayRest(ctx, m, answers)) })
 }

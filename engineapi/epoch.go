@@ -19,14 +19,7 @@ type Epoch struct {
 
 func newEpoch() *Epoch { return &Epoch{fmt.Sprintf("%08x", rand.Uint32()), make(chan struct{})} }
 
-func (e Epoch) hasEnded() bool {
-	select {
-	case <-e.ended:
-		return true
-	default:
-		return false
-	}
-}
+func (e Epoch) hasEnded() bool { return isClosed(e.ended) }
 
 // Epoch returns the present one. Any goroutine may call it.
 func (f *Follower) Epoch() Epoch {
@@ -54,13 +47,10 @@ func (f *Follower) endEpoch() {
 
 const newFilterMethod = "eth_newFilter"
 
-func (c call) namesFilter() bool {
-	return c.Method == "eth_getFilterChanges" || c.Method == "eth_getFilterLogs" || c.Method == "eth_uninstallFilter"
-}
+func (c call) usesFilter() bool { return strings.Contains(c.Method, "Filter") }
 
 func (c call) subscribesToLogs() bool {
-	var kind string
-	return c.Method == "eth_subscribe" && c.decodeParams(&kind, new(json.RawMessage)) && (kind == "logs" || kind == "transactionReceipts")
+	return c.subscription() == "logs" || c.subscription() == "transactionReceipts"
 }
 
 // newFilter returns the client's id, with the epoch's mark.
@@ -69,17 +59,17 @@ func (p *Proxy) newFilter(ctx context.Context, c call) (id string, _ error) {
 	epoch := p.cfg.Epoch()
 	if !c.decodeParams(&criteria, new(json.RawMessage)) {
 		return "", api.ErrInvalidParams.With("expected a filter's criteria")
-	} else if p.isCatchingUp() {
-		return "", errCatchingUp
 	}
-	err := p.rpc.CallContext(ctx, &id, newFilterMethod, criteria)
+	err := p.call(ctx, &id, newFilterMethod, criteria)
 	return id + epoch.mark, err
 }
 
-// unmarked takes the epoch's mark off a filter's id. With another epoch's, the client finds no such filter.
-func (e Epoch) unmarked(c call) call {
-	if id := ""; c.namesFilter() && c.decodeParams(&id, new(json.RawMessage)) {
-		c.Params = encode([]string{strings.TrimSuffix(id, e.mark)})
+// unmarked takes the epoch's mark off the ids of filters. With another epoch's, the client finds no such filter.
+func (e Epoch) unmarked(batch []call) []call {
+	for i, c := range batch {
+		if id := ""; c.usesFilter() && c.decodeParams(&id, new(json.RawMessage)) {
+			batch[i].Params = encode([]string{strings.TrimSuffix(id, e.mark)})
+		}
 	}
-	return c
+	return batch
 }

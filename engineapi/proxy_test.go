@@ -54,6 +54,9 @@ func (fakeClient) GetTransactionCount(_ common.Address, at string) hexutil.Uint6
 	return map[string]hexutil.Uint64{"latest": 9, "pending": 10}[at]
 }
 
+func (fakeClient) NewFilter(any) string             { return "0xf1" }
+func (fakeClient) GetFilterChanges(string) []string { return []string{} }
+
 func (fakeClient) Echo(value any) any { return value }
 
 func (fakeClient) GetCode() string { return strings.Repeat("0", 9_000_000) }
@@ -215,7 +218,7 @@ func TestEachCallGoesToTheNodeOrToTheClientOrNowhere(t *testing.T) {
 
 func TestOnlyTheTagOfAReadAtThePendingBlockChanges(t *testing.T) {
 	const params = `{"data":"pending"},"pending",null,{}`
-	if got, want := string(parseMessage([]byte(callOf("eth_call", params))).encode()), callOf("eth_call", `{"data":"pending"},"latest",null,{}`); got != want {
+	if got, want := string(parse([]byte(callOf("eth_call", params))).encode()), callOf("eth_call", `{"data":"pending"},"latest",null,{}`); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
@@ -292,7 +295,7 @@ func TestTransactionsHoldUpNoReadOnTheirWebSocketAndKeepTheirOrder(t *testing.T)
 func TestTheTransactionsOfABatchShareOneWaitForALeader(t *testing.T) {
 	r := newProxyRig(t)
 	r.elections = 4
-	m := parseMessage([]byte(batchOf(4, callOf(sendMethod, `"0x01"`))))
+	m := parse([]byte(batchOf(4, callOf(sendMethod, `"0x01"`))))
 	m.arrived = m.arrived.Add(-leaderWait)
 	for _, a := range r.act(t.Context(), m) {
 		if !errors.Is(a.err, api.ErrNotLive) {
@@ -329,7 +332,7 @@ func TestABatchWithAPendingNonceCanSubscribeAndUnsubscribe(t *testing.T) {
 func TestTheReadsOfABatchWithAPendingNonceGoToTheClientTogether(t *testing.T) {
 	r := newProxyRig(t)
 	reply, err := r.byHTTP(t, batchOf(maxBatchCalls-1, callOf("eth_chainId", ""), pendingNonceCall))
-	if len(parseMessage([]byte(reply)).calls) != maxBatchCalls || strings.Count(reply, `"0x7"`) != maxBatchCalls-1 || r.checks.Load() > 3 {
+	if len(parse([]byte(reply)).calls) != maxBatchCalls || strings.Count(reply, `"0x7"`) != maxBatchCalls-1 || r.checks.Load() > 3 {
 		t.Errorf("after %d checks of the client it got %.200s, %v", r.checks.Load(), reply, err)
 	}
 }
@@ -350,3 +353,7 @@ func serve(t *testing.T, h http.Handler) string {
 	t.Cleanup(server.Close)
 	return server.URL
 }
+
+var usualMethods, _ = servedMethods(nil)
+
+func parse(text []byte) message { return parseMessage(text, usualMethods) }

@@ -54,7 +54,7 @@ func (p *Proxy) awaitReceipt(ctx context.Context, sent awaited) (receipt *json.R
 	for seen := uint64(0); ; sleep(ctx, headPeriod) {
 		if head := p.recentHead(ctx); head != seen || time.Since(askedAt) >= checkPeriod {
 			seen, askedAt = head, time.Now()
-			if !p.isCatchingUp() && p.rpc.CallContext(ctx, &receipt, "eth_getTransactionReceipt", sent.hash) == nil && receipt != nil {
+			if p.call(ctx, &receipt, "eth_getTransactionReceipt", sent.hash) == nil && receipt != nil {
 				return receipt
 			}
 		}
@@ -73,7 +73,7 @@ type sharedHead struct {
 func (p *Proxy) recentHead(ctx context.Context) uint64 {
 	if at := p.head.askedAt.Load(); (at == nil || time.Since(*at) >= headPeriod) && p.head.askedAt.CompareAndSwap(at, new(time.Now())) {
 		var number hexutil.Uint64
-		if p.rpc.CallContext(ctx, &number, "eth_blockNumber") == nil {
+		if p.call(ctx, &number, "eth_blockNumber") == nil {
 			p.head.number.Store(uint64(number))
 		}
 	}

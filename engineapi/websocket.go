@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 // pingPeriod keeps a quiet subscription open through proxies, as the client's own pings end here.
 const pingPeriod = 25 * time.Second
+
+// witnessPeriod is for how long a client that has begun to hang may still be given a socket's reads.
+const witnessPeriod = 100 * time.Millisecond
 
 // socket joins a wallet's WebSocket to one of its own to the client.
 type socket struct {
@@ -25,6 +29,8 @@ type socket struct {
 	epoch            atomic.Pointer[Epoch] // of its first subscription to logs
 	sent             chan struct{}         // closed once the transactions so far have their verdicts; nil before the first
 	detour           detour
+	witnessing       sync.Mutex
+	witnessedAt      time.Time
 }
 
 // serveWebSocket goes on until either side ends.
@@ -47,7 +53,7 @@ func (p *Proxy) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 	upstream.SetReadLimit(-1)
 	wallet.SetReadLimit(maxMessageBytes)
 	s := &socket{Proxy: p, wallet: wallet, upstream: upstream, account: account{budget: &p.budget}, end: cancel}
-	s.detour.mark, s.detour.replies, s.detour.passedOn = rand.Text(), make(chan []detourReply), make(chan struct{}, 1)
+	s.detour.mark, s.detour.replies, s.detour.passedOn = rand.Text(), make(chan []clientsReply), make(chan struct{}, 1)
 
 	go func() {
 		for sleep(ctx, pingPeriod); wallet.Ping(ctx) == nil; {
@@ -88,12 +94,7 @@ func (s *socket) take(ctx context.Context, from io.Reader) error {
 		}
 		return err
 	}
-	m, epoch := parseMessage(text), s.cfg.Epoch()
-	if m.isForClient() && !s.isCatchingUp() {
-		defer held.release()
-		s.joinEpoch(ctx, m, epoch)
-		return s.upstream.Write(ctx, websocket.MessageText, m.encode())
-	}
+	m := parseMessage(text, s.served)
 	var turn chan struct{}
 	sent := make(chan struct{})
 	if slices.ContainsFunc(m.calls, call.sends) {
@@ -106,8 +107,15 @@ func (s *socket) take(ctx context.Context, from io.Reader) error {
 		}
 		answers := s.act(ctx, m)
 		close(sent)
-		if m.isForClient() { // by HTTP, the client would call a subscription unsupported
-			answers = refusing(m, errCatchingUp)
+		if m.isForClient() {
+			epoch := s.cfg.Epoch()
+			err := s.admit(ctx)
+			if err == nil {
+				s.joinEpoch(ctx, m, epoch)
+				_ = s.upstream.Write(ctx, websocket.MessageText, m.encode()) // its reader will fail too
+				return
+			}
+			refuseRest(answers, err)
 		}
 		s.awaitReceipts(ctx, answers, held)
 		if m.needsReply() && s.subscribeAndReply(ctx, m, answers) != nil {
@@ -115,6 +123,26 @@ func (s *socket) take(ctx context.Context, from io.Reader) error {
 		}
 	})
 	return nil
+}
+
+// admit fails unless the client may be read by this socket. That ends with the client's process,
+// so the witness is needed once after dialling, and later only to notice a client that hangs.
+func (s *socket) admit(ctx context.Context) error {
+	s.witnessing.Lock()
+	if time.Since(s.witnessedAt) > witnessPeriod {
+		defer s.witnessing.Unlock()
+		err := s.checkClient(ctx)
+		if err == nil {
+			s.witnessedAt = time.Now()
+		}
+		return err
+	}
+	s.witnessing.Unlock()
+	confirm, err := s.cfg.Admit()
+	if err != nil {
+		return err
+	}
+	return confirm()
 }
 
 // joinEpoch ties the socket to an epoch, if a message has its first subscription to logs.

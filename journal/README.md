@@ -134,6 +134,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [transactions.md](transactions.md) | Passing transactions on to the sequencer |
 | [fleet.md](fleet.md) | Nodes behind a balancer: whom a call is from, refusals that can be retried, and too many connections |
 | [changing-addresses.md](changing-addresses.md) | Why every third change of a NAT's port stalled a node |
+| [following-at-speed.md](following-at-speed.md) | Checking an execution client within each read, and having a new one sync from its peers |
 | [operators.md](operators.md) | Telling an operator what is wrong |
 | [ethereum.md](ethereum.md) | go-ethereum as the engine of a chain on Tessel, and what its tracing hook does not say |
 | [time-left.md](time-left.md) | How long a catch-up has left, and why the estimate is a rough one |

@@ -4,12 +4,13 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/engineapi"
@@ -28,16 +29,25 @@ const (
 type settings struct {
 	cli.Service
 
-	Node      cli.URL `default:"http://127.0.0.1:7341" placeholder:"URL" help:"The JSON-RPC of a Tessel node that you trust (default ${default})."`
-	Engine    cli.URL `default:"http://127.0.0.1:8551" placeholder:"URL" help:"The execution client's Engine API (default ${default})."`
-	JWTSecret string  `required:"" type:"path" placeholder:"FILE" help:"The file with the secret of the client's Engine API."`
+	Node      cli.URL `group:"Following" default:"http://127.0.0.1:7341" placeholder:"URL" help:"The JSON-RPC of a Tessel node that you trust (default ${default})."`
+	Engine    cli.URL `group:"Following" default:"http://127.0.0.1:8551" placeholder:"URL" help:"The execution client's Engine API (default ${default})."`
+	JWTSecret string  `group:"Following" required:"" type:"path" placeholder:"FILE" help:"The file with the secret of the client's Engine API."`
+	// Off by default: see engineapi.Follower.ClientSync and journal/following-at-speed.md.
+	ClientSync bool `group:"Following" help:"Have the client sync from its own peers if it is new, or needs blocks that the node lacks."`
 
-	Listen string  `placeholder:"HOST:PORT" help:"Where to answer wallets, over HTTP and WebSocket. Their transactions go to the node, and all else to the client."`
-	HTTP   cli.URL `default:"http://127.0.0.1:8545" placeholder:"URL" help:"The client's ordinary JSON-RPC, for --listen (default ${default})."`
-	WS     cli.URL `default:"ws://127.0.0.1:8546" placeholder:"URL" help:"The client's WebSocket, for --listen (default ${default})."`
+	Listen  string   `group:"Serving" placeholder:"HOST:PORT" help:"Where to answer wallets, over HTTP and WebSocket. Their transactions go to the node, and all else to the client."`
+	HTTP    cli.URL  `group:"Serving" default:"http://127.0.0.1:8545" placeholder:"URL" help:"The client's ordinary JSON-RPC, for --listen (default ${default})."`
+	WS      cli.URL  `group:"Serving" default:"ws://127.0.0.1:8546" placeholder:"URL" help:"The client's WebSocket, for --listen (default ${default})."`
+	API     []string `group:"Serving" default:"eth,net,web3" placeholder:"NAMESPACE" help:"What wallets may call (default ${default}). Add debug or trace for traces, which the client must serve too."`
+	Metrics string   `group:"Serving" placeholder:"HOST:PORT" help:"A port that serves only /metrics and /readyz."`
 }
 
-var program = cli.Program{Name: "tessel-engine", Description: "Keeps an Ethereum execution client at a Tessel node's head, and answers wallets from it."}
+var program = cli.Program{
+	Name: "tessel-engine",
+	Description: "Keeps an Ethereum execution client at a Tessel node's head, and answers wallets from it.\n\n" +
+		"Each flag is also a variable (--jwt-secret is TESSEL_ENGINE_JWT_SECRET) and a key of the settings file (jwt-secret). " +
+		"It exits with 78 for bad settings, and 75 if its port is in use.",
+}
 
 func main() { program.Main(new(settings)) }
 
@@ -48,45 +58,51 @@ func (s *settings) Run(ctx context.Context, from *cli.Sources, stderr *cli.LogWr
 	}
 	secret, err := engineapi.ReadSecret(s.JWTSecret)
 	if err != nil {
-		return cli.BadSettings(err)
+		return from.Blame(fmt.Errorf("--jwt-secret: %w", err), "")
 	}
 	engine, err := engineapi.NewEngine(s.Engine.String(), secret)
 	if err != nil {
 		return err
 	}
-	follower := &engineapi.Follower{Node: client.New(s.Node.String()), Engine: engine, Log: log}
-	if s.Listen == "" {
-		follower.Run(ctx)
-		return nil
+	follower := &engineapi.Follower{Node: client.New(s.Node.String()), Engine: engine, Log: log, ClientSync: s.ClientSync}
+	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{
+		Node: follower.Node, HTTP: s.HTTP.String(), WebSocket: s.WS.String(), Namespaces: s.API,
+		Ready: follower.Ready, Admit: follower.Admit, Epoch: follower.Epoch,
+	})
+	if err != nil {
+		return from.Blame(fmt.Errorf("--api: %w", err), "")
 	}
-	return s.followAndServe(ctx, follower)
+	wallets, monitors := instrument(follower, proxy)
+	running, ctx := errgroup.WithContext(ctx)
+	for _, port := range []struct {
+		flag, address string
+		handler       http.Handler
+	}{{"--listen", s.Listen, wallets}, {"--metrics", s.Metrics, monitors}} {
+		if port.address == "" || port.address == "off" {
+			continue
+		}
+		listener, err := net.Listen("tcp", port.address)
+		if err != nil {
+			return from.Blame(fmt.Errorf("%s: %w", port.flag, err), "")
+		}
+		log.Info("listening", "flag", port.flag, "url", "http://"+listener.Addr().String())
+		server := &http.Server{Handler: port.handler, ReadTimeout: readTimeout, MaxHeaderBytes: maxHeaderBytes, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelWarn)}
+		running.Go(func() error { return serve(ctx, server, listener) })
+	}
+	follower.Run(ctx)
+	return running.Wait()
 }
 
-func (s settings) followAndServe(ctx context.Context, follower *engineapi.Follower) error {
-	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{Node: follower.Node, HTTP: s.HTTP.String(), WebSocket: s.WS.String(), Ready: follower.Ready, Epoch: follower.Epoch})
-	if err != nil {
+func serve(ctx context.Context, server *http.Server, listener net.Listener) error {
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
 		return err
+	case <-ctx.Done():
 	}
-	listener, err := net.Listen("tcp", s.Listen)
-	if err != nil {
-		return fmt.Errorf("cannot listen for wallets (choose another address with --listen): %w", err)
-	}
-	follower.Log.Info("answering wallets", "url", "http://"+listener.Addr().String())
-	server := &http.Server{Handler: proxy, ReadTimeout: readTimeout, MaxHeaderBytes: maxHeaderBytes}
-	ctx, cancel := context.WithCancel(ctx)
+	stopping, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()
-	var running sync.WaitGroup
-	running.Go(func() {
-		follower.Run(ctx)
-		stopping, cancel := context.WithTimeout(context.Background(), stopTimeout)
-		defer cancel()
-		_ = server.Shutdown(stopping) // what is left ends with the process
-	})
-	err = server.Serve(listener)
-	cancel()
-	running.Wait()
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
-	return err
+	_ = server.Shutdown(stopping) // what is left ends with the process
+	return nil
 }
