@@ -22,12 +22,12 @@ One file for each key decision: the problem, the options with their numbers, the
 | [rules-record.md](rules-record.md) | Changing keys with no restart: the rules, a model that searches them, five holes, and how a running node takes a record |
 | [group-member.md](group-member.md) | A signer in a group: the high-water mark, hot standbys, passing the lead, and why the roll call went |
 | [signing-rules.md](signing-rules.md) | Why each block outweighs, how finality is settled in the journal, what an operator may overrule, and how a group takes up new kinds of entry |
-| [nearest-leader.md](nearest-leader.md) | How the lead returns to a near member, and what keeps a commit from queueing |
+| [slow-leaders.md](slow-leaders.md) | Why a busy leader's commits queued, and the one rule by which the lead passes to a better member |
+| [nearest-leader.md](nearest-leader.md) | How the lead first returned to a near member; slow-leaders.md has replaced that rule |
 | [one-signer.md](one-signer.md) | A lone signer as a group of one, and what still sets it apart |
 | [recorded-keys.md](recorded-keys.md) | How a group agrees on its keys with no round trip in a commit |
 | [replicated-journal.md](replicated-journal.md) | Raft among the signers: the transport, snapshots of 40 bytes, old disks, and what failover costs |
 | [group-speed.md](group-speed.md) | Where a group's lag, failover and handover go, and blocks in datagrams with parity |
-| [group-speed.md](group-speed.md) | Quicker commits and failovers among distant signers |
 | [signer-state.md](signer-state.md) | How a signer gets its state from a pruned node, while finality moves on |
 | [streaming.md](streaming.md) | Sending a block while it is built: segment sizes, signatures, and applying writes speculatively |
 | [following.md](following.md) | When a node leaves the relay, why a restart was slow, and what each rule of the fetcher is worth |

@@ -63,9 +63,8 @@ Those that could have lost data or answered wrongly [have been tried](fates.md#s
 
 - **A starved node waits longer for its roots than at `345deb1d`.** With two fifths of its machine's CPU withheld, one was 1.7 s behind at the peak [in one run of three](where-the-time-goes.md#on-eleven-machines-again), after B3740's fix. It has not been shown on one machine.
 - **The state's own heap can pass its share while a node is behind:** 411 MB of about 320, [in one run](keeping-the-disk-busy.md#what-grows-in-the-ten-minutes). That was not traced, and has no test. If the excess grows with the state, it could have a large node killed. `bench/peak.sh` allows its node no margin and does not scale Go's limit, so its long runs can end in a kill.
-- **A starved leader keeps the lead,** and its commits then take 800 ms at the peak ([on 251 machines](where-the-time-goes.md#on-251-machines)). That has no test.
 - One start of a node after a power cut [hung for 40 s](trial-of-sending-ahead.md), in about 400. No log was kept.
-- `fast-day` once missed the limit just after its failover, with 747 ms against 700 (seed 81). `TestALeaderWhoseHandoverIsStuckStops` failed once under the race detector on a starved machine. Neither was traced.
+- `fast-day` once missed the limit just after its failover, with 747 ms against 700 (seed 81). That was not traced.
 - `store_storm.py` reports "P95 save failed" for a node that rightly has no final state yet. The job `store-storm` has not met that with its seed, but could.
 - A download that could not be kept waits up to an hour for a pruned block, and each 15 s without peers [begins that hour again](trial-of-the-fixes.md). It was shown on a fake clock, and has no test.
 - `group-empty-heir` once stood still twice for over 3 s, while a benchmark loaded the same disk. Commits and the rig's own calls were slow together, and no lead changed, so that is put down to slow fsyncs.

@@ -5,7 +5,7 @@
 // A hub's peers push it a share each of a block's chunks every two seconds, or send
 // it history as fast as they can. With --upload the hub sends to them instead.
 //
-// With --failovers it measures a group of three signers in its place. There --over tcp blocks UDP.
+// With --failovers or --burdened it measures a group of three signers in its place. There --over tcp blocks UDP.
 package main
 
 import (
@@ -48,6 +48,8 @@ type options struct {
 	// gain was measured. See journal/datagram.md.
 	Upload bool `help:"Turn it round: the hub sends, and the rate is its uplink."`
 	Inside bool `hidden:""`
+
+	burdens `embed:""`
 }
 
 const (
@@ -174,7 +176,12 @@ func connect(o options, hub *host) (senders []end, err error) {
 }
 
 func run(o options) error {
-	if o.Failovers > 0 {
+	switch {
+	case o.Member >= 0:
+		return runMember(o)
+	case o.Burdened != nil:
+		return runBurdened(o)
+	case o.Failovers > 0:
 		return runSigners(o)
 	}
 	l, err := openLink(o)

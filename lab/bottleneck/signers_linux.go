@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -15,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
@@ -184,32 +185,56 @@ func (s *signers) longestGap(after time.Duration, event func()) (gap time.Durati
 	return gap
 }
 
-func (s *signers) start(o options, dir string) (err error) {
-	var members []group.Member
-	var keys []ed25519.PrivateKey
+func newSigners(o options) *signers {
+	s := &signers{network: refchain.NewNetwork(o.Seed)}
 	for i := range s.all {
-		m := &s.all[i]
-		m.near = netip.AddrFrom4([4]byte{198, 18, byte(i), 1})
-		m.far = m.near.Next()
-		if m.device, err = openDevice(fmt.Sprint("link", i), m.near, m.far); err != nil {
+		s.all[i].near = netip.AddrFrom4([4]byte{198, 18, byte(i), 1})
+		s.all[i].far = s.all[i].near.Next()
+	}
+	return s
+}
+
+func (s *signers) openLinks(o options) (err error) {
+	for i := range s.all {
+		if s.all[i].device, err = openDevice(fmt.Sprint("link", i), s.all[i].near, s.all[i].far); err != nil {
 			return err
 		}
-		public, key, _ := ed25519.GenerateKey(nil)
-		members, keys = append(members, group.Member{Key: public, Address: m.far.String() + ":7000"}), append(keys, key)
 	}
 	for i := range s.all {
 		go s.route(o, i)
-		if s.all[i].Group, err = group.Open(group.Config{
-			Genesis: s.network.Genesis, Dir: fmt.Sprint(dir, "/", i), Key: keys[i], Members: members,
-			Listen: s.all[i].near.String() + ":7000", Timeout: o.Timeout, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("signer", i),
-		}); err != nil {
-			return err
-		}
-		go s.watch(i, o.Writes == 0)
-		if o.Writes == 0 {
-			s.all[i].ShowObstacle(func() error { return nil })
-			go s.sign(i)
-		} else if err := s.startSequencer(o, i, dir, keys); err != nil {
+	}
+	return nil
+}
+
+// open starts one signer.
+func (s *signers) open(o options, i int, dir string, files vfs.FS) (err error) {
+	var members []group.Member
+	var keys []ed25519.PrivateKey
+	for j := range s.all {
+		key := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%31d%d", o.Seed, j))
+		members, keys = append(members, group.Member{Key: key.Public().(ed25519.PublicKey), Address: s.all[j].far.String() + ":7000"}), append(keys, key)
+	}
+	if s.all[i].Group, err = group.Open(group.Config{
+		Genesis: s.network.Genesis, Dir: fmt.Sprint(dir, "/", i), Key: keys[i], Members: members, FS: files,
+		Listen: s.all[i].near.String() + ":7000", Timeout: o.Timeout, Log: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("signer", i),
+	}); err != nil {
+		return err
+	}
+	go s.watch(i, o.Writes == 0)
+	if o.Writes > 0 {
+		return s.startSequencer(o, i, dir, keys)
+	}
+	s.all[i].ShowObstacle(func() error { return nil })
+	go s.sign(i)
+	return nil
+}
+
+func (s *signers) start(o options, dir string) error {
+	if err := s.openLinks(o); err != nil {
+		return err
+	}
+	for i := range s.all {
+		if err := s.open(o, i, dir, vfs.Default); err != nil {
 			return err
 		}
 	}
@@ -229,7 +254,7 @@ func runSigners(o options) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	s := &signers{network: refchain.NewNetwork(o.Seed)}
+	s := newSigners(o)
 	if err := s.start(o, dir); err != nil {
 		return err
 	}
@@ -266,10 +291,7 @@ func runSigners(o options) error {
 			leader.lost.Store(false)
 		}
 	}
-	for _, what := range slices.Sorted(maps.Keys(took)) {
-		ms, n := slices.Sorted(slices.Values(took[what])), len(took[what])
-		fmt.Printf("%s: least %d ms, p50 %d, p90 %d, p99 %d, most %d, of %d\n", what, ms[0], ms[n/2], ms[n*9/10], ms[n*99/100], ms[n-1], n)
-	}
+	printTimes(took)
 	for i := range s.all {
 		fmt.Println("signer", i, "mean ms:", steps.Of(s.all[i].Group).Since())
 	}

@@ -33,7 +33,7 @@ func (p proposal) Error() error {
 		err, _ = future.Response().(error)
 		return err
 	case raft.ErrNotLeader, raft.ErrLeadershipTransferInProgress, raft.ErrEnqueueTimeout:
-		return fmt.Errorf("%w: %v", journal.ErrRejected, err)
+		return fmt.Errorf("%w: %w", journal.ErrRejected, err)
 	default:
 		return err
 	}
@@ -43,7 +43,12 @@ func (p proposal) Error() error {
 func (g *Group) Append(e journal.Entry) <-chan error {
 	began, outcome := time.Now(), make(chan error, 1)
 	finish := func(err error) {
-		if err != nil && !errors.Is(err, journal.ErrRejected) && !errors.Is(err, journal.ErrUnknown) {
+		if err == nil {
+			g.ranking.took(&g.ranking.commits, began)
+			g.leadership.stuckFor.Store(0)
+		} else if errors.Is(err, raft.ErrLeadershipTransferInProgress) {
+			g.doubtLead()
+		} else if !errors.Is(err, journal.ErrRejected) && !errors.Is(err, journal.ErrUnknown) {
 			err = fmt.Errorf("%w: %w", journal.ErrUnknown, err)
 		}
 		g.metrics.appended(err, time.Since(began))

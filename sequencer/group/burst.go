@@ -11,22 +11,23 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
-
-	"github.com/tessel-network/tessel/internal/net/udp"
 )
 
+// leastBurstBytes is what a new TCP connection sends at once. Smaller entries stay in Raft's messages.
+const leastBurstBytes = 14 << 10
+
+// A burst's urgency is its member's distance, and one of these.
 const (
-	// leastBurstBytes is what a new TCP connection sends at once. Smaller entries stay in Raft's messages.
-	leastBurstBytes = 14 << 10
+	forCommit = iota * time.Hour
+	forCatchUp
+	forProbe
 )
 
 // bursts sends large entries as parcels over UDP, at each member's rate. Raft's message then only names the parcel,
 // and the member's inbox puts the entry back. If that fails despite repairs, so does the message, and Raft sends it again.
 type bursts struct {
-	group         *Group
-	socket        udp.Socket  // nil if its port was taken
-	queue, probes chan *burst // the second wait for the first, even half-way
-	repairs       chan repair
+	group *Group
+	pacer // whose socket is nil if its port was taken
 
 	mu        sync.Mutex
 	receivers map[string]*receiver // by ID
@@ -37,7 +38,7 @@ type receiver struct {
 	rate
 	member   Member
 	at       netip.AddrPort
-	key      [32]byte
+	key      [32]byte      // zero while it is silent
 	distance time.Duration // the quickest call to it
 	level    bool
 	ahead    []*burst // that no message has named yet
@@ -46,27 +47,31 @@ type receiver struct {
 	probing, warned bool
 }
 
+func (r *receiver) listens() bool { return r != nil && r.key != [32]byte{} }
+
 // burst is an entry on its way to one member.
 type burst struct {
-	id       parcelID
-	entry    []byte
-	to       netip.AddrPort
-	mbit     int
-	sealer   cipher.AEAD
-	sent     chan struct{}
-	queuedAt time.Time
-
-	// These belong to the sending goroutine.
-	parcel *parcel // while it is leaving
-	next   int     // of its pieces
+	id               parcelID
+	entry            []byte
+	to               netip.AddrPort
+	mbit, uplinkMbit int
+	urgency          time.Duration // the least goes first
+	sealer           cipher.AEAD
+	sent             chan struct{}
+	madeAt           time.Time
 
 	// The mutex of bursts guards these.
 	sentAt  time.Time // zero while it or a repair has yet to leave
 	repairs int
 }
 
-func (r *receiver) newBurst(entry []byte, mbit int) *burst {
-	made := &burst{entry: entry, to: r.at, mbit: mbit, sealer: newSealer(r.key), sent: make(chan struct{})}
+// newBurst takes the uplink to carry what its fastest path does, and the least rate for each two members.
+func (b *bursts) newBurst(r *receiver, entry []byte, mbit int, purpose time.Duration) *burst {
+	made := &burst{entry: entry, to: r.at, mbit: mbit, uplinkMbit: leastMbit * len(b.receivers) / 2,
+		urgency: purpose + r.distance, sealer: newSealer(r.key), sent: make(chan struct{}), madeAt: time.Now()}
+	for _, other := range b.receivers {
+		made.uplinkMbit = max(made.uplinkMbit, other.mbit)
+	}
 	rand.Read(made.id[:])
 	return made
 }
@@ -76,16 +81,18 @@ func (b *bursts) learn(m Member, got response, took time.Duration) {
 	theirs := got.Report
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	r := b.receivers[m.ID()]
 	if b.socket == nil || theirs.BurstKey == [32]byte{} {
-		delete(b.receivers, m.ID())
+		if r != nil { // its rate stays, or one late answer would leave its blocks to TCP until probes had passed again
+			r.key = theirs.BurstKey
+		}
 		return
 	}
-	r := b.receivers[m.ID()]
-	if r == nil || r.key != theirs.BurstKey {
-		r = &receiver{key: theirs.BurstKey, distance: took}
+	if at := netip.AddrPortFrom(got.from.Addr().Unmap(), got.from.Port()); r == nil || r.at != at {
+		r = &receiver{at: at, distance: took}
 		b.receivers[m.ID()] = r
 	}
-	r.member, r.at = m, netip.AddrPortFrom(got.from.Addr().Unmap(), got.from.Port())
+	r.member, r.key = m, theirs.BurstKey
 	r.kept = slices.DeleteFunc(r.kept, func(k *burst) bool { return !k.sentAt.IsZero() && time.Since(k.sentAt) > repairTime })
 	r.distance, r.level = min(r.distance, took), b.group.isLevel(theirs)
 }
@@ -95,7 +102,7 @@ func (b *bursts) haveFailed(id string) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	r := b.receivers[id]
-	return r == nil || (r.mbit == 0 && r.backoff > 0)
+	return !r.listens() || (r.mbit == 0 && r.backoff > 0)
 }
 
 // sendAhead sends a proposed entry, to the nearest member first, while Raft saves it here.
@@ -108,31 +115,28 @@ func (b *bursts) sendAhead(entry []byte, members roster) {
 		if !r.level {
 			continue
 		}
-		if begun := b.begin(r, entry); begun != nil {
-			r.ahead = appendBounded(r.ahead, begun)
+		if begun := b.begin(r, entry, forCommit); begun != nil {
+			r.ahead = appendLast(maxParcels, r.ahead, begun)
 		}
 	}
 }
 
 // begin returns nil if an entry is to go by TCP.
-func (b *bursts) begin(r *receiver, entry []byte) *burst {
-	if len(entry) >= leastBurstBytes && r.mbit > 0 {
-		if begun := r.newBurst(entry, r.mbit); enqueue(b.queue, begun) {
-			r.kept, r.clean = appendBounded(r.kept, begun), r.clean+1
+func (b *bursts) begin(r *receiver, entry []byte, purpose time.Duration) *burst {
+	if len(entry) >= leastBurstBytes && r.listens() && r.mbit > 0 {
+		if begun := b.newBurst(r, entry, r.mbit, purpose); b.send(begun) {
+			r.kept, r.clean = appendLast(maxParcels, r.kept, begun), r.clean+1
 			return begun
 		}
 	}
 	return nil
 }
 
-func enqueue(queue chan<- *burst, next *burst) bool {
-	next.queuedAt = time.Now()
-	select {
-	case queue <- next:
-		return true
-	default:
-		return false
-	}
+func (b *bursts) send(next *burst) bool {
+	return b.add(&sending{burst: next, mbit: next.mbit, done: func() {
+		b.noteSent(next)
+		close(next.sent)
+	}})
 }
 
 func (b *bursts) awaitSent(queued *burst) {
@@ -156,7 +160,7 @@ func (b *bursts) claim(id raft.ServerID, entry []byte) *burst {
 			return ahead
 		}
 	}
-	return b.begin(r, entry)
+	return b.begin(r, entry, forCatchUp)
 }
 
 // abridge returns a message in which the entries that have left as parcels are only named, or m itself if none has.
@@ -168,7 +172,7 @@ func (b *bursts) abridge(id raft.ServerID, m *raft.AppendEntriesRequest) *raft.A
 			continue
 		}
 		b.awaitSent(claimed)
-		b.group.metrics.step("send", string(id), claimed.queuedAt)
+		b.group.metrics.step("send", string(id), claimed.madeAt)
 		if short == m {
 			short = new(*m)
 			short.Entries = slices.Clone(m.Entries)
@@ -192,58 +196,8 @@ func (b *bursts) answered(id raft.ServerID, err error) {
 	}
 }
 
-// send returns once the member stops. Between two runs of datagrams it turns to a repair, for which a message is waiting, and from a probe to an entry.
-func (b *bursts) send() {
-	out := pacer{socket: b.socket, run: make([]byte, 0, runDatagrams*maxDatagram)}
-	var entry, probe *burst
-	for b.group.ctx.Err() == nil {
-		switch {
-		case len(b.repairs) > 0:
-			b.resend(&out, <-b.repairs)
-		case entry != nil:
-			entry = b.sendRun(&out, entry)
-		case len(b.queue) > 0:
-			entry = <-b.queue
-		case probe != nil:
-			probe = b.sendRun(&out, probe)
-		default:
-			select {
-			case entry = <-b.queue:
-			case probe = <-b.probes:
-			case next := <-b.repairs:
-				b.resend(&out, next)
-			case <-b.group.ctx.Done():
-			}
-		}
-	}
-}
-
-// sendRun returns the burst, or nil once all of it has left.
-func (b *bursts) sendRun(out *pacer, of *burst) *burst {
-	if of.parcel == nil {
-		of.parcel = of.cut()
-	}
-	var run []int
-	for ; of.next < of.parcel.pieces() && len(run) < runDatagrams; of.next++ {
-		run = append(run, of.next)
-	}
-	if out.write(of, of.parcel, run, of.mbit); of.next < of.parcel.pieces() {
-		return of
-	}
-	of.parcel = nil
-	b.noteSent(of)
-	close(of.sent)
-	return nil
-}
-
 func (b *bursts) noteSent(sent *burst) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	sent.sentAt = time.Now()
-}
-
-func (b *burst) cut() *parcel {
-	p := newParcel(b.id, len(b.entry))
-	p.fill(b.entry)
-	return p
 }

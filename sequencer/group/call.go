@@ -157,7 +157,7 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 		g.fitness.learnKeys(*r.From, r.Keys)
 	}
 	if r.Chosen != (choice{}) {
-		g.nearest.choose(r.Chosen)
+		g.ranking.choose(r.Chosen)
 	}
 	switch r.Op {
 	case opConfirm:

@@ -308,3 +308,36 @@ func TestARefusedDirectoryIsNotWrittenTo(t *testing.T) {
 		c.refused(err, words)
 	}
 }
+
+// The disk lets no sync end until all four have begun, so the test hangs if any waits for another.
+func TestAnEntryIsSavedInOneRoundOfSyncsThoughASnapshotIsBeingSaved(t *testing.T) {
+	var syncs sync.WaitGroup
+	var armed atomic.Bool
+	files, snapshotBegun := vfs.NewMem(), make(chan struct{})
+	disk := errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if armed.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+			if strings.HasSuffix(op.Path, "draft") {
+				close(snapshotBegun)
+			}
+			syncs.Done()
+			syncs.Wait()
+			armed.Store(false)
+		}
+		return nil
+	}))
+	s, err := openStore(disk, "/", "owner", nil, func(err error) { t.Error(err) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.saved, s.syncJournal = func(time.Time) {}, func() error { return nil }
+	_ = s.StoreLog(&raft.Log{Index: 1, Term: 1})
+	syncs.Add(4) // the snapshot, two entries and their directory
+	armed.Store(true)
+	var saving sync.WaitGroup
+	saving.Go(func() { _ = (&sink{store: s, meta: raft.SnapshotMeta{Index: 1, Term: 1}}).Close() })
+	<-snapshotBegun
+	_ = s.StoreLogs([]*raft.Log{{Index: 2, Term: 1}, {Index: 3, Term: 1}})
+	if saving.Wait(); s.last().Index != 3 {
+		t.Error("the log ends at", s.last())
+	}
+}

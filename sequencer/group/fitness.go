@@ -34,9 +34,9 @@ type fitness struct {
 
 type heardStanding struct {
 	journal.Standing
-	bound   logPosition   // see recovery
-	reach   time.Duration // see nearest
-	askedAt time.Time     // zero once it has failed to answer
+	bound   logPosition // see recovery
+	cost    cost
+	askedAt time.Time // zero once it has failed to answer
 }
 
 func (s heardStanding) counts() bool { return time.Since(s.askedAt) < standingTime }
@@ -146,7 +146,7 @@ func (f *fitness) learn(m Member, got answer, askedAt time.Time) {
 	case got.err != nil:
 		f.others[m.String()] = heardStanding{Standing: last.Standing}
 	default:
-		f.others[m.String()] = heardStanding{got.Standing, got.Bound, got.Reach, askedAt}
+		f.others[m.String()] = heardStanding{got.Standing, got.Bound, got.cost, askedAt}
 	}
 }
 
@@ -175,7 +175,7 @@ func (f *fitness) sincePassed() time.Duration {
 	return time.Since(f.passedAt)
 }
 
-// fitFirst puts the heirs that could build before the others, and of those one that is clearly nearer to a majority. A member can be wrong about that, as about its key.
+// fitFirst puts the heirs that could build before the others, and of those one that would clearly commit sooner. A member can be wrong about that, as about its key.
 // So a lead that has come back goes round in the given order, and reaches them all.
 func (f *fitness) fitFirst(heirs roster) roster {
 	f.mu.Lock()
@@ -194,7 +194,7 @@ func (f *fitness) fitFirst(heirs roster) roster {
 		slices.SortStableFunc(first, func(a, b seat) int {
 			ours, _ := f.of(a.Member)
 			theirs, _ := f.of(b.Member)
-			return cmp.Compare(cmp.Or(ours.reach, unknownReach)/leastGain, cmp.Or(theirs.reach, unknownReach)/leastGain)
+			return cmp.Compare(ours.cost.total()/leastGain, theirs.cost.total()/leastGain)
 		})
 	}
 	return append(first, rest...)

@@ -63,7 +63,7 @@ func (g *Group) raiseFormat(to int) error {
 	}
 	var saving sync.WaitGroup // since a failing store ends its caller's goroutine
 	saving.Go(func() {
-		_ = g.store.change(func() error { return g.store.saveState(func(v *savedState) { v.Format = max(v.Format, to) }) })
+		_ = g.store.saveState(func(v *savedState) { v.Format = max(v.Format, to) })
 		if format := g.store.format(); g.links.format.Swap(int64(format)) != int64(format) {
 			g.cfg.Log.Info("the group's log has a new format, so members of older releases are refused from now on", "format", format)
 		}

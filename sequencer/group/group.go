@@ -106,7 +106,7 @@ type Group struct {
 	issued     sync.Map // by ID
 	lag        lag
 	fitness    fitness
-	nearest    nearest
+	ranking    ranking
 	heard      atomic.Pointer[answers]          // in the last survey
 	commands   atomic.Pointer[journal.Commands] // of its sequencer
 	changing   sync.Mutex                       // is held while the members are changed
@@ -134,7 +134,7 @@ func Open(cfg Config) (*Group, error) {
 	g.recovery.obstacle = "it is asking the other members how far they are"
 	g.leadership.changed, g.leadership.failedAt = make(chan struct{}), map[string]logPosition{}
 	g.fitness.others = map[string]heardStanding{}
-	g.nearest.trips, g.nearest.offers = map[string][]time.Duration{}, map[string]offer{}
+	g.ranking.trips, g.ranking.offers = map[string][]time.Duration{}, map[string]offer{}
 	g.heard.Store(&answers{})
 	if err = g.openDir(); err == nil {
 		err = g.start()
@@ -192,11 +192,15 @@ func (g *Group) openDir() error {
 	g.lock = lock
 	g.replica = &replica{stop: g.stop, metrics: g.metrics}
 	if g.store, err = openStore(fs, logDir, owner, g.cfg.Log, g.stop); err == nil {
-		g.store.metrics = g.metrics
 		g.replica.journal, err = journal.OpenSpoiled(fs, journalDir, g.cfg.Genesis)
 	}
 	if err != nil {
 		return withAdvice(err)
+	}
+	g.store.syncJournal = g.replica.journal.Sync
+	g.store.saved = func(began time.Time) {
+		g.metrics.step("save", "", began)
+		g.ranking.took(&g.ranking.saves, began)
 	}
 	return nil
 }
@@ -256,9 +260,8 @@ func (g *Group) start() (err error) {
 }
 
 func (g *Group) startBursts() {
-	g.bursts.group, g.bursts.queue, g.bursts.receivers = g, make(chan *burst, maxParcels), map[string]*receiver{}
+	g.bursts.group, g.bursts.receivers = g, map[string]*receiver{}
 	g.inbox.completed, g.inbox.patience, g.inbox.bursts = make(chan struct{}), g.cfg.Timeout, &g.bursts
-	g.bursts.probes, g.bursts.repairs = make(chan *burst, maxParcels), make(chan repair, maxParcels)
 	socket, err := udp.Listen(net.UDPAddrFromAddrPort(g.links.listener.Addr().(*net.TCPAddr).AddrPort()))
 	if err != nil {
 		g.cfg.Log.Warn("cannot listen for the other members' datagrams, so blocks go by TCP, which adds lag", "error", err)
@@ -266,13 +269,13 @@ func (g *Group) startBursts() {
 	}
 	g.closeAtStop(socket)
 	_ = socket.SetReadBuffer(maxEntryBytes) // with less, more bursts fail
-	g.bursts.socket = socket
+	g.bursts.pacer = newPacer(socket)
 	g.inbox.key.Store(newInboxKey())
 	from := readerOf(socket)
 	if g.cfg.wrapInbox != nil {
 		from = g.cfg.wrapInbox(from)
 	}
-	g.running.Go(g.bursts.send)
+	g.running.Go(func() { g.bursts.run(g.ctx) })
 	g.running.Go(func() { g.inbox.receive(g.ctx, from) })
 }
 

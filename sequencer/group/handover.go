@@ -37,7 +37,7 @@ func wordOf(m *raft.AppendEntriesRequest) *[]byte {
 }
 
 // PassLead implements journal.Log. It chooses the next member, in the order of their keys, that has caught up,
-// and prefers those that could build and are near to a majority.
+// and prefers those that could build and commit soon.
 func (g *Group) PassLead(ctx context.Context) error {
 	if g.raft.State() != raft.Leader {
 		return nil
@@ -57,7 +57,7 @@ func (g *Group) passLead(ctx context.Context, name string, building bool) error 
 		}
 		term := g.raft.CurrentTerm()
 		if i == own {
-			g.nearest.choose(choice{g.self.ID(), term})
+			g.ranking.choose(choice{g.self.ID(), term})
 			return nil
 		}
 		// The heir keeps the choice, since this member may be stopped as soon as it has handed over.

@@ -30,9 +30,9 @@ type inbox struct {
 	completed chan struct{} // is closed when another is whole
 }
 
-// appendBounded keeps the last maxParcels.
-func appendBounded[T any](list []T, last T) []T {
-	return append(slices.Delete(list, 0, max(len(list)+1-maxParcels, 0)), last)
+// appendLast keeps only the last so many.
+func appendLast[T any](kept int, list []T, last T) []T {
+	return append(slices.Delete(list, 0, max(len(list)+1-kept, 0)), last)
 }
 
 // receive returns once the member has stopped.
@@ -67,7 +67,7 @@ func (in *inbox) add(a arrival, mayBegin bool) {
 		return
 	} else if s == nil {
 		s = newAssembly(a)
-		in.parcels = appendBounded(in.parcels, s)
+		in.parcels = appendLast(maxParcels, in.parcels, s)
 	}
 	if s.add(a) {
 		close(in.completed)

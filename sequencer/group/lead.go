@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -22,6 +23,7 @@ type leadership struct {
 	awaitedTerm uint64 // the last that this member was elected for, likewise
 	// failedAt is where the log ended when a handover to a member last failed, by ID. Deciding guards it too.
 	failedAt map[string]logPosition
+	stuckFor atomic.Int64 // the time.Duration for which a handover has kept Raft from taking entries, since it last took one
 
 	mu      sync.Mutex
 	lead    journal.Lead
@@ -50,24 +52,33 @@ func (g *Group) announce(lead journal.Lead) {
 	}
 }
 
+// doubtLead has confirmLead claim the lead anew, unless that is being confirmed or passed on.
+func (g *Group) doubtLead() {
+	if g.leadership.deciding.TryLock() {
+		defer g.leadership.deciding.Unlock()
+		lead, _ := g.Lead()
+		lead.Mine = false
+		g.announce(lead)
+	}
+}
+
 // followLead announces each change, until the member stops.
 func (g *Group) followLead() {
 	events := make(chan raft.Observation, 1)
 	g.raft.RegisterObserver(raft.NewObserver(events, false, nil))
-	for stuckSince := (time.Time{}); ; {
-		if err := g.confirmLead(); !errors.Is(err, raft.ErrLeadershipTransferInProgress) {
-			stuckSince = time.Time{}
-		} else if stuckSince.IsZero() {
-			stuckSince = time.Now()
-		} else if time.Since(stuckSince) > commitTimeout+2*voteTimeouts*g.cfg.Timeout { // a handover has two steps, each as long as an election
-			// Raft can wait for ever for a member that failed in two handovers running.
-			g.stop(errors.New("a handover of the lead is stuck; start this member again"))
-		}
+	for {
+		err, began := g.confirmLead(), time.Now()
 		select {
 		case <-events:
 		case <-time.After(retryPause):
 		case <-g.ctx.Done():
 			return
+		}
+		// Raft can wait for ever for a member that failed in two handovers running, and then takes no entry in any later term.
+		limit := commitTimeout + 2*voteTimeouts*g.cfg.Timeout // a handover has two steps, each as long as an election
+		waited := min(time.Since(began), time.Second)         // or else this process was paused
+		if errors.Is(err, raft.ErrLeadershipTransferInProgress) && g.leadership.stuckFor.Add(int64(waited)) > int64(limit) {
+			g.stop(errors.New("a handover of the lead is stuck; start this member again"))
 		}
 	}
 }
@@ -127,7 +138,11 @@ func (g *Group) awaitEarlierEntries(term uint64) error {
 			}
 		}
 	}
-	return g.await(g.raft.Barrier(commitTimeout))
+	err := g.await(g.raft.Barrier(commitTimeout))
+	if err == nil {
+		g.leadership.stuckFor.Store(0)
+	}
+	return err
 }
 
 // applied is the index in the log up to which the journal has been given every entry.

@@ -249,6 +249,34 @@ func TestALeaderWhoseHandoverIsStuckStops(t *testing.T) {
 	})
 }
 
+// A leader that is elected again while it is stuck has announced its lead, so only a refused entry can show that.
+func TestALeaderWhoseHandoverIsStuckStopsThoughItKeepsLosingTheLead(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	gone := c.machines[0]
+	c.kill(gone)
+	cutAt := time.Now()
+	c.eventually("a leader stops", func() bool {
+		for _, m := range c.machines[1:] {
+			if g := m.group(); g.Err() != nil {
+				c.refused(m.running.Swap(nil).Close(), "handover of the lead is stuck")
+				return true
+			} else if m.leads() {
+				_ = g.await(g.raft.LeadershipTransferToServer(gone.server()))
+				e := c.nextEntry(g)
+				_ = c.record(e, g.Append(e))
+			}
+		}
+		if time.Since(cutAt) > commitTimeout/2 {
+			c.isolate(c.machines[1])
+			time.Sleep(4 * c.timeout)
+			c.cuts.Clear()
+			cutAt = time.Now()
+		}
+		return false
+	})
+}
+
 func TestNoConfirmedBlockIsLostWhileMembersAreReplacedAmidFaults(t *testing.T) {
 	testmark.Slow(t)
 	c, chance := runningCluster(t, 3), rand.New(rand.NewPCG(1, 0))

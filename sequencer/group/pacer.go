@@ -1,8 +1,12 @@
 package group
 
 import (
+	"cmp"
+	"context"
 	"io"
 	"net"
+	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/net/ipv4"
@@ -13,33 +17,117 @@ import (
 const (
 	// ipBytes is what IPv6 and UDP add to a datagram.
 	ipBytes = 48
-	// paceSlack is how far the sending may be ahead of its rate, or make up for lost time. Timers are no finer.
+	// paceSlack is how far the sending may be ahead of its rate. Timers are no finer.
 	paceSlack = time.Millisecond
 	// runDatagrams leave in one system call, and take 0.7 ms at the least rate.
 	runDatagrams = 16
 )
 
-// pacer spaces the datagrams to all members, as they share an uplink.
+// pacer sends the datagrams to all members. The uplink and each path have a clock, which says when they are free.
+// The most urgent burst whose path is free goes next, so none waits for a later one, or for a farther or slower member.
+//
+// The clocks keep the time at which datagrams were due, and not that at which they left. So a member that has
+// waited for a processor makes up for that, as far as it leaves no longer queue than a probe may. See journal/slow-leaders.md.
 type pacer struct {
 	socket udp.Socket
-	run    []byte    // datagrams of one size, for one member
-	free   time.Time // when the link is
+	queue  chan *sending
+
+	// These belong to run.
+	waiting []*sending // the most urgent first
+	uplink  time.Time
+	paths   map[netip.AddrPort]time.Time
+	buffer  []byte
 }
 
-// write sends some pieces of a burst's parcel, at most runDatagrams.
-func (out *pacer) write(of *burst, p *parcel, pieces []int, mbit int) {
-	out.run = out.run[:0]
-	for _, i := range pieces {
-		out.run = out.run[:len(out.run)+len(p.seal(out.run[len(out.run):], of.sealer, i))]
+// sending is a burst, or its repair, that has yet to leave.
+type sending struct {
+	*burst
+	mbit   int
+	since  time.Time
+	needs  func(piece int) bool // nil means all
+	done   func()
+	parcel *parcel // is cut when it begins to leave
+	pieces []int   // that are left
+}
+
+func newPacer(socket udp.Socket) pacer {
+	return pacer{socket: socket, queue: make(chan *sending, maxParcels), paths: map[netip.AddrPort]time.Time{}, buffer: make([]byte, runDatagrams*maxDatagram)}
+}
+
+// add reports false if too many wait.
+func (p *pacer) add(s *sending) bool {
+	s.since = time.Now()
+	select {
+	case p.queue <- s:
+		return true
+	default:
+		return false
 	}
-	for to := net.UDPAddrFromAddrPort(of.to); !out.socket.Offer(out.run, len(out.run)/len(pieces), to); {
+}
+
+// run returns once ctx ends.
+func (p *pacer) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		if len(p.waiting) == 0 || (len(p.queue) > 0 && len(p.waiting) < maxMembers*maxParcels) {
+			select {
+			case s := <-p.queue:
+				p.admit(s)
+			case <-ctx.Done():
+			}
+		} else if s, due := p.next(time.Now()); time.Until(due) > paceSlack {
+			time.Sleep(time.Until(due) - paceSlack/2)
+		} else {
+			p.charge(s, due, p.write(s))
+		}
+	}
+}
+
+func (p *pacer) admit(s *sending) {
+	p.waiting = append(p.waiting, s)
+	slices.SortStableFunc(p.waiting, func(a, b *sending) int {
+		return cmp.Or(cmp.Compare(a.urgency, b.urgency), a.madeAt.Compare(b.madeAt))
+	})
+}
+
+// next is what to send, and when that is due.
+func (p *pacer) next(now time.Time) (first *sending, due time.Time) {
+	for _, s := range p.waiting {
+		if at := slices.MaxFunc([]time.Time{now.Add(-maxQueueing), p.uplink, p.paths[s.to], s.since}, time.Time.Compare); first == nil || at.Before(due) {
+			first, due = s, at
+		}
+	}
+	return first, due
+}
+
+// write sends one run of datagrams, and returns its bytes on the link.
+func (p *pacer) write(s *sending) int {
+	if s.parcel == nil {
+		s.parcel = newParcel(s.id, len(s.entry))
+		s.parcel.fill(s.entry)
+		for i := range s.parcel.pieces() {
+			if s.needs == nil || s.needs(i) {
+				s.pieces = append(s.pieces, i)
+			}
+		}
+	}
+	count, run := min(len(s.pieces), runDatagrams), p.buffer[:0]
+	for _, i := range s.pieces[:count] {
+		run = run[:len(run)+len(s.parcel.seal(run[len(run):], s.sealer, i))]
+	}
+	for to := net.UDPAddrFromAddrPort(s.to); count > 0 && !p.socket.Offer(run, len(run)/count, to); {
 		time.Sleep(paceSlack / 4) // the socket is full
 	}
-	onLink := time.Duration(len(out.run)+len(pieces)*ipBytes) * 8 * time.Microsecond / time.Duration(mbit)
-	now := time.Now()
-	out.free = now.Add(max(out.free.Sub(now), -paceSlack) + onLink)
-	if ahead := out.free.Sub(now); ahead > paceSlack {
-		time.Sleep(ahead - paceSlack/2)
+	s.pieces = s.pieces[count:]
+	return len(run) + count*ipBytes
+}
+
+// charge moves the clocks on by a run that was due at some time.
+func (p *pacer) charge(s *sending, due time.Time, bytes int) {
+	bits := time.Duration(8*bytes) * time.Microsecond
+	p.uplink, p.paths[s.to] = due.Add(bits/time.Duration(max(s.uplinkMbit, s.mbit))), due.Add(bits/time.Duration(s.mbit))
+	if len(s.pieces) == 0 {
+		p.waiting = slices.DeleteFunc(p.waiting, func(other *sending) bool { return other == s })
+		s.done()
 	}
 }
 

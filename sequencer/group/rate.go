@@ -81,14 +81,14 @@ func (b *bursts) raiseRate(to Member) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	r := b.receivers[to.ID()]
-	if r == nil || r.probing {
+	if !r.listens() || r.probing {
 		return
 	}
 	r.probing = true
-	for mbit := r.toProbe(time.Now()); mbit > 0; mbit = r.toProbe(time.Now()) {
-		probe, roundTrip := r.newBurst(make([]byte, chain.MaxPayloadBytes), mbit), r.distance/callRoundTrips
+	for mbit := r.toProbe(time.Now()); mbit > 0 && r.listens(); mbit = r.toProbe(time.Now()) {
+		probe, roundTrip := b.newBurst(r, make([]byte, chain.MaxPayloadBytes), mbit, forProbe), r.distance/callRoundTrips
 		if mbit == leastMbit {
-			r.kept = appendBounded(r.kept, probe)
+			r.kept = appendLast(maxParcels, r.kept, probe)
 		}
 		b.mu.Unlock()
 		passed := b.passes(to, probe, roundTrip)
@@ -111,7 +111,7 @@ func (b *bursts) passes(to Member, probe *burst, roundTrip time.Duration) bool {
 		return false
 	}
 	defer conn.Close()
-	if !enqueue(b.probes, probe) {
+	if !b.send(probe) {
 		return false
 	}
 	b.awaitSent(probe)

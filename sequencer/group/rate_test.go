@@ -77,7 +77,7 @@ func TestAProbeFailsIfItIsLostOrLeavesAQueue(t *testing.T) {
 	c.start(from, to)
 	passes := func(roundTrip time.Duration) bool {
 		r := receiver{at: to.group().bursts.socket.LocalAddr().(*net.UDPAddr).AddrPort(), key: to.group().inbox.key.Load().secret}
-		return from.group().bursts.passes(to.Member, r.newBurst(make([]byte, chain.MaxPayloadBytes/16), leastMbit), roundTrip)
+		return from.group().bursts.passes(to.Member, new(bursts).newBurst(&r, make([]byte, chain.MaxPayloadBytes/16), leastMbit, forProbe), roundTrip)
 	}
 	c.eventually("a probe passes on a long path", func() bool { return passes(time.Minute) })
 	if passes(maxQueueing) {

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"math"
 	"math/big"
+	"math/bits"
 	"net"
 	"slices"
 	"time"
@@ -23,12 +24,6 @@ const (
 	repairTime = 5 * time.Second
 )
 
-// repair is a request that is to be answered.
-type repair struct {
-	*burst
-	held *big.Int
-}
-
 // held has a bit for each piece that has come, or whose row is whole.
 func (s *assembly) held() *big.Int {
 	held := new(big.Int)
@@ -44,7 +39,7 @@ func (s *assembly) held() *big.Int {
 func (b *bursts) requestRepair(from string, id parcelID, held *big.Int) time.Duration {
 	b.mu.Lock()
 	r := b.receivers[from]
-	if r == nil {
+	if !r.listens() {
 		b.mu.Unlock()
 		return retryPause
 	}
@@ -56,18 +51,13 @@ func (b *bursts) requestRepair(from string, id parcelID, held *big.Int) time.Dur
 	return roundTrip + maxQueueing
 }
 
-func (b *bursts) resend(out *pacer, r repair) {
-	var missing []int
-	p := r.cut()
-	for i := range p.pieces() {
-		if r.held.Bit(i) == 0 {
-			missing = append(missing, i)
-		}
+// showsLoss is false for a parcel that lacks only its end, as when the member has yet to read that. A rate that is too high leaves holes.
+func showsLoss(held *big.Int) bool {
+	holes := held.BitLen()
+	for _, word := range held.Bits() {
+		holes -= bits.OnesCount(uint(word))
 	}
-	for run := range slices.Chunk(missing, runDatagrams) {
-		out.write(r.burst, p, run, leastMbit)
-	}
-	b.noteSent(r.burst)
+	return held.Sign() == 0 || holes > parityPieces
 }
 
 // takeRequest queues a repair. A burst's first one lowers the rate, unless that has changed since.
@@ -86,16 +76,14 @@ func (b *bursts) takeRequest(request []byte) {
 		if k.repairs == maxRepairs || k.sentAt.IsZero() || time.Since(k.sentAt) < r.distance/callRoundTrips*3/4 {
 			return
 		}
-		if k.repairs++; k.repairs == 1 && k.mbit == r.mbit {
+		if k.repairs++; k.repairs == 1 && k.mbit == r.mbit && showsLoss(held) {
 			r.lost(time.Now())
 		}
 		if held.Sign() == 0 { // as after a cut, which has then taken the later ones too
 			r.ahead = nil
 		}
-		select {
-		case b.repairs <- repair{k, held}:
-			k.sentAt = time.Time{}
-		default: // it asks again
+		if b.add(&sending{burst: k, mbit: leastMbit, needs: func(piece int) bool { return held.Bit(piece) == 0 }, done: func() { b.noteSent(k) }}) {
+			k.sentAt = time.Time{} // or else it asks again
 		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 func newInbox() *inbox {
-	in := &inbox{completed: make(chan struct{}), bursts: &bursts{repairs: make(chan repair, maxParcels)}}
+	in := &inbox{completed: make(chan struct{}), bursts: &bursts{pacer: newPacer(nil)}}
 	in.key.Store(newInboxKey())
 	return in
 }
@@ -40,7 +40,7 @@ func TestAReplayedRequestDrawsNoRepair(t *testing.T) {
 		sent.sentAt = time.Now()
 		in.open(arrival{id: parcelID{2}, index: requestIndex, length: 1, piece: sent.id[:]}.seal(nil, in.key.Load().sealer))
 	}
-	if repairs := len(in.bursts.repairs); repairs != 1 {
+	if repairs := len(in.bursts.queue); repairs != 1 {
 		t.Errorf("one request has drawn %d repairs", repairs)
 	}
 }

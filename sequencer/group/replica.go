@@ -16,7 +16,7 @@ import (
 
 // replica is Raft's state machine: it puts committed entries in the journal.
 //
-// The journal is durable by itself, so a snapshot is only its position. After a restart or
+// The journal is synced before a snapshot is saved, so that is only its position. After a restart or
 // an import the journal is ahead of the log, and an entry that was once rejected might fit
 // its end. So entries are judged by where the journal ended at their place in the log.
 type replica struct {
@@ -55,7 +55,7 @@ func (r *replica) Apply(log *raft.Log) any {
 	defer r.timer.start()()
 	defer r.metrics.step("journal", "", time.Now())
 	r.end = e.End()
-	err = r.journal.Commit(e)
+	err = r.journal.CommitUnsynced(e)
 	if errors.Is(err, journal.ErrRejected) {
 		err = r.checkHeld(r.end)
 	}
@@ -92,7 +92,9 @@ func (r *replica) level() bool {
 func (r *replica) close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.closed = true
+	if r.closed = true; r.journal != nil {
+		_ = r.journal.Sync() // the log has what that lacks
+	}
 }
 
 func (r *replica) Snapshot() (raft.FSMSnapshot, error) {

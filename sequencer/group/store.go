@@ -14,10 +14,12 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/raft"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-network/tessel/internal/util/durable"
 	"github.com/tessel-network/tessel/sequencer/journal"
@@ -39,20 +41,28 @@ var errChecksum = errors.New("it fails its checksum")
 // Raft carries on after some errors of its store, and panics at others. So no method that it calls
 // returns an error of the disk: it stops the member and ends the calling goroutine.
 type store struct {
-	fs      vfs.FS
-	dir     string
-	stop    func(error)
-	metrics *metrics // may be nil
+	fs    vfs.FS
+	dir   string
+	stop  func(error)
+	saved func(began time.Time) // hears of each write of entries
+	// syncJournal comes before a snapshot, which lets the log forget what the journal has.
+	syncJournal func() error
 
-	writing sync.Mutex // is held for each change, and guards closed
-	closed  bool
-	timer   writeTimer
+	// No entry waits for a snapshot, or for the deletion of old entries after it.
+	logWriter, stateWriter writer // the first may take the second
+	closed                 atomic.Bool
 
-	mu     sync.Mutex // for what follows, which changes only while writing is held too
+	mu     sync.Mutex // for what follows
 	state  savedState
 	first  uint64   // the index of the first entry
 	terms  []uint64 // of the entries
 	recent [cachedEntries]raft.Log
+}
+
+// writer is held for each change.
+type writer struct {
+	sync.Mutex
+	writeTimer
 }
 
 // savedState is all but the log.
@@ -154,11 +164,21 @@ func (s *store) loadLog(log *slog.Logger) error {
 	for index := s.first; terms[index] != 0; index++ {
 		s.terms = append(s.terms, terms[index])
 		delete(terms, index)
+		err = errors.Join(err, s.syncEntry(index))
 	}
 	for index := range terms {
 		err = errors.Join(err, s.fs.Remove(s.entryPath(index)))
 	}
 	return errors.Join(err, durable.SyncDir(s.fs, s.dir))
+}
+
+// syncEntry makes what a killed process has left count as saved.
+func (s *store) syncEntry(index uint64) error {
+	file, err := s.fs.Open(s.entryPath(index))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 func (s *store) entryPath(index uint64) string {
@@ -195,35 +215,51 @@ func (s *store) readEntry(index uint64, entry *raft.Log) error {
 	return nil
 }
 
-// write gives a file its name only once it is synced, so that what a killed process leaves counts as saved.
-func (s *store) write(path string, parts ...[]byte) error {
-	defer s.timer.progress()
-	return durable.Replace(s.fs, s.fs.PathJoin(s.dir, "draft"), path, func(file vfs.File) error {
-		sum := crc32.NewIEEE()
-		for _, part := range parts {
-			sum.Write(part)
-		}
-		if _, err := file.Write(slices.Concat(append(parts, sum.Sum(nil))...)); err != nil {
-			return err
-		}
-		return file.SyncData()
-	})
+// fill writes and syncs a file.
+func fill(file vfs.File, parts ...[]byte) error {
+	sum := crc32.NewIEEE()
+	for _, part := range parts {
+		sum.Write(part)
+	}
+	if _, err := file.Write(slices.Concat(append(parts, sum.Sum(nil))...)); err != nil { // a copy, as a vfs.File may change what it is given
+		return err
+	}
+	return file.SyncData()
 }
 
-// change makes a change durable, or does not return.
-func (s *store) change(do func() error) error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if s.closed {
+// writeEntries syncs their files and their names all at once. What a power cut tears, loadLog drops.
+func (s *store) writeEntries(entries []*raft.Log) error {
+	var syncing errgroup.Group
+	var err error
+	for _, e := range entries {
+		var file vfs.File
+		if file, err = s.fs.Create(s.entryPath(e.Index), vfs.WriteCategoryUnspecified); err != nil {
+			break
+		}
+		prefix := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, e.Index), e.Term)
+		syncing.Go(func() error {
+			defer s.logWriter.progress()
+			return errors.Join(fill(file, append(prefix, byte(e.Type)), e.Data), file.Close())
+		})
+	}
+	if err = errors.Join(err, durable.SyncDir(s.fs, s.dir), syncing.Wait()); err != nil {
+		for _, e := range entries { // after a failed fsync they would read as sound
+			_ = s.fs.Remove(s.entryPath(e.Index))
+		}
+	}
+	return err
+}
+
+// change does not return unless a change succeeds.
+func (s *store) change(w *writer, do func() error) error {
+	w.Lock()
+	defer w.Unlock()
+	if s.closed.Load() {
 		runtime.Goexit()
 	}
-	defer s.timer.start()()
-	err := do()
-	if err == nil {
-		err = durable.SyncDir(s.fs, s.dir)
-	}
-	if err != nil {
-		s.closed = true // nothing is known about what is on disk
+	defer w.start()()
+	if err := do(); err != nil {
+		s.closed.Store(true) // nothing is known about what is on disk
 		s.stop(fmt.Errorf("writing the group's log in %s: %w", s.dir, err))
 		runtime.Goexit()
 	}
@@ -231,20 +267,28 @@ func (s *store) change(do func() error) error {
 }
 
 func (s *store) close() {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	s.closed = true
+	s.logWriter.Lock()
+	defer s.logWriter.Unlock()
+	s.stateWriter.Lock()
+	defer s.stateWriter.Unlock()
+	s.closed.Store(true)
 }
 
+// saveState makes an edit durable, or does not return.
 func (s *store) saveState(edit func(*savedState)) error {
-	s.mu.Lock()
-	edit(&s.state)
-	data, err := json.Marshal(s.state)
-	s.mu.Unlock()
-	if err != nil {
-		return err
-	}
-	return s.write(s.fs.PathJoin(s.dir, stateName), data)
+	return s.change(&s.stateWriter, func() error {
+		s.mu.Lock()
+		edit(&s.state)
+		data, err := json.Marshal(s.state)
+		s.mu.Unlock()
+		if err == nil {
+			err = durable.Replace(s.fs, s.fs.PathJoin(s.dir, "draft"), s.fs.PathJoin(s.dir, stateName), func(file vfs.File) error { return fill(file, data) })
+		}
+		if s.stateWriter.progress(); err != nil {
+			return err
+		}
+		return durable.SyncDir(s.fs, s.dir)
+	})
 }
 
 // last is the end of the log, or else of the snapshot.
@@ -299,16 +343,17 @@ func (s *store) GetLog(index uint64, entry *raft.Log) error {
 			return nil
 		}
 	}
-	s.writing.Lock() // it may have been deleted or replaced meanwhile
-	defer s.writing.Unlock()
-	if !s.holds(index) {
-		return raft.ErrLogNotFound
+	s.logWriter.Lock() // it may have been replaced meanwhile
+	defer s.logWriter.Unlock()
+	if s.holds(index) {
+		if err := s.readEntry(index, entry); err == nil {
+			return nil
+		} else if s.holds(index) { // or else it has been deleted
+			s.stop(fmt.Errorf("reading the group's log: %w", err))
+			runtime.Goexit()
+		}
 	}
-	if err := s.readEntry(index, entry); err != nil {
-		s.stop(fmt.Errorf("reading the group's log: %w", err))
-		runtime.Goexit()
-	}
-	return nil
+	return raft.ErrLogNotFound
 }
 
 // StoreLog implements raft.LogStore.
@@ -316,25 +361,26 @@ func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log
 
 // StoreLogs implements raft.LogStore.
 func (s *store) StoreLogs(entries []*raft.Log) error {
-	defer s.metrics.step("save", "", time.Now())
-	return s.change(func() error {
+	defer s.saved(time.Now())
+	return s.change(&s.logWriter, func() error {
+		_, last := s.span()
 		for _, e := range entries {
-			if _, last := s.span(); last != 0 && e.Index != last+1 {
+			if last != 0 && e.Index != last+1 {
 				return fmt.Errorf("entry %d does not follow entry %d", e.Index, last)
 			}
-			if e.Type == raft.LogConfiguration {
-				if err := s.saveState(func(v *savedState) { v.noteVoters(raft.DecodeConfiguration(e.Data)) }); err != nil {
-					return err
-				}
+			if last = e.Index; e.Type == raft.LogConfiguration {
+				_ = s.saveState(func(v *savedState) { v.noteVoters(raft.DecodeConfiguration(e.Data)) })
+				s.logWriter.progress()
 			}
-			prefix := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, e.Index), e.Term)
-			if err := s.write(s.entryPath(e.Index), append(prefix, byte(e.Type)), e.Data); err != nil {
-				return err
-			}
-			s.mu.Lock()
+		}
+		if err := s.writeEntries(entries); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, e := range entries {
 			s.first, s.terms = e.Index-uint64(len(s.terms)), append(s.terms, e.Term)
 			s.recent[e.Index%cachedEntries] = *e
-			s.mu.Unlock()
 		}
 		return nil
 	})
@@ -342,22 +388,23 @@ func (s *store) StoreLogs(entries []*raft.Log) error {
 
 // DeleteRange implements raft.LogStore, for a range at either end of the log.
 func (s *store) DeleteRange(from, to uint64) error {
-	return s.change(func() error { return s.delete(from, to) })
+	snapshot, _, _ := s.Open(stateName)
+	if first, last := s.span(); from <= first && to < min(last, snapshot.Index) { // it does no harm if these come back
+		return s.change(&s.stateWriter, func() error { return s.delete(from, to) })
+	}
+	return s.change(&s.logWriter, func() error { return errors.Join(s.delete(from, to), durable.SyncDir(s.fs, s.dir)) })
 }
 
 func (s *store) delete(from, to uint64) (err error) {
-	first, last := s.span()
-	from, to = max(from, first, 1), min(to, last)
-	if from > to {
-		return nil
-	}
 	s.mu.Lock()
-	s.terms = slices.Delete(s.terms, int(from-first), int(to-first+1))
-	if from == first {
-		s.first = to + 1
+	from, end := max(from, s.first), min(to+1, s.first+uint64(len(s.terms)))
+	if from < end {
+		if s.terms = slices.Delete(s.terms, int(from-s.first), int(end-s.first)); from == s.first {
+			s.first = end
+		}
 	}
 	s.mu.Unlock()
-	for index := from; index <= to; index++ {
+	for index := from; index < end; index++ {
 		err = errors.Join(err, s.fs.Remove(s.entryPath(index)))
 	}
 	return err
@@ -365,7 +412,7 @@ func (s *store) delete(from, to uint64) (err error) {
 
 // Set implements raft.StableStore.
 func (s *store) Set(key, value []byte) error {
-	return s.change(func() error { return s.saveState(func(v *savedState) { v.Values[string(key)] = value }) })
+	return s.saveState(func(v *savedState) { v.Values[string(key)] = value })
 }
 
 // Get implements raft.StableStore.
@@ -377,7 +424,7 @@ func (s *store) Get(key []byte) ([]byte, error) {
 
 // SetUint64 implements raft.StableStore.
 func (s *store) SetUint64(key []byte, value uint64) error {
-	return s.change(func() error { return s.saveState(func(v *savedState) { v.Numbers[string(key)] = value }) })
+	return s.saveState(func(v *savedState) { v.Numbers[string(key)] = value })
 }
 
 // GetUint64 implements raft.StableStore.
@@ -417,23 +464,21 @@ func (k *sink) ID() string    { return k.meta.ID }
 func (k *sink) Cancel() error { return nil }
 
 func (k *sink) Close() error {
-	s := k.store
+	s, at := k.store, logPosition{k.meta.Term, k.meta.Index}
 	k.meta.Size = int64(k.Len())
-	return s.change(func() error {
-		if k.meta.Index <= s.state.Snapshot.Index {
-			return nil
-		}
-		err := s.saveState(func(v *savedState) {
+	_ = s.change(&s.stateWriter, s.syncJournal)
+	var stale bool
+	_ = s.saveState(func(v *savedState) {
+		if at.Index > v.Snapshot.Index {
 			v.Snapshot, v.Contents = k.meta, k.Bytes()
 			v.noteVoters(k.meta.Configuration)
-		})
-		if err != nil || (s.holds(k.meta.Index) && s.terms[k.meta.Index-s.first] == k.meta.Term) {
-			return err
+			i := at.Index - s.first
+			stale = at.Index < s.first || i >= uint64(len(s.terms)) || s.terms[i] != at.Term
 		}
-		// The log does not lead up to the snapshot. Raft would keep its end, and later pass that on as committed.
-		if err := durable.SyncDir(s.fs, s.dir); err != nil {
-			return err
-		}
-		return s.delete(0, k.meta.Index)
 	})
+	if !stale {
+		return nil
+	}
+	// The log does not lead up to the snapshot. Raft would keep its end, and later pass that on as committed.
+	return s.change(&s.logWriter, func() error { return errors.Join(s.delete(0, at.Index), durable.SyncDir(s.fs, s.dir)) })
 }

@@ -39,11 +39,11 @@ type report struct {
 	Waiting   string // why it does not vote
 	Unfit     string // why it could not build
 
-	// See nearest.
-	Reach   time.Duration `json:",omitzero"`
-	Resting bool          `json:",omitzero"`
-	Chosen  choice        `json:",omitzero"`
-	Offered offered       `json:",omitzero"`
+	// See ranking.
+	cost
+	Resting bool    `json:",omitzero"`
+	Chosen  choice  `json:",omitzero"`
+	Offered offered `json:",omitzero"`
 
 	Format int `json:",omitzero"` // of its log
 	Knows  int `json:",omitzero"` // the latest format that its program reads
@@ -115,8 +115,8 @@ func (g *Group) report() report {
 	if key := g.inbox.key.Load(); key != nil {
 		r.BurstKey = key.secret
 	}
-	r.Reach, r.Chosen = g.nearest.reach(r.Roster)
-	r.Resting, r.Offered = g.fitness.sincePassed() < restTime, g.nearest.lastOffer()
+	r.cost, r.Chosen = g.ranking.own(r.Roster)
+	r.Resting, r.Offered = g.fitness.sincePassed() < restTime, g.ranking.lastOffer()
 	r.Standing, r.Unfit = g.standing()
 	if err := cmp.Or(g.checkDisk(), g.lag.check(r.Entries)); err != nil {
 		r.Unfit = "it cannot build: " + err.Error()
@@ -182,7 +182,7 @@ func (g *Group) survey(ctx context.Context) answers {
 			got, err := g.call(ctx, s.Member, request{Op: opReport})
 			if ctx.Err() == nil && members.index(s.Member.String()) >= 0 && s.Member.ID() != g.self.ID() {
 				g.bursts.learn(s.Member, got, time.Since(began))
-				g.nearest.note(s.Member, got.trip)
+				g.ranking.note(s.Member, got.trip)
 				g.fitness.learn(s.Member, answer{got.Report, err}, began)
 			}
 			if got.Introduction != nil {
@@ -232,9 +232,11 @@ func (g *Group) watch() {
 			g.stop(fmt.Errorf("reading the journal: %w", withAdvice(err)))
 			return
 		}
+		lead, _ := g.Lead()
+		g.ranking.endPeriod(lead.Mine, lead.Term)
 		heard := g.survey(g.ctx)
 		g.lowerBound(heard)
-		g.returnLead(heard)
+		g.improveLead(heard)
 		for _, s := range g.ownRoster() {
 			id := s.Member.ID()
 			theirs, ok := heard.from(s.Member)

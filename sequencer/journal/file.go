@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
 const (
@@ -58,7 +57,7 @@ func (j *Journal) damaged(f *file) error {
 	return fmt.Errorf("%s is damaged, or is signed with a key that this genesis does not list; check the genesis, or remove the journal once the node is at the tip", j.path(f))
 }
 
-// write returns once an entry's file is durable.
+// write makes an entry's file durable, but for its name. That comes after the last one's, so a power cut leaves no gap.
 func (j *Journal) write(f *file, e Entry) error {
 	draft := j.fs.PathJoin(j.dir, draftName)
 	out, err := j.fs.Create(draft, vfs.WriteCategoryUnspecified)
@@ -70,13 +69,10 @@ func (j *Journal) write(f *file, e Entry) error {
 			_, err = out.Write(slices.Concat(block...)) // a copy, as a vfs.File may change what it is given
 		}
 	}
-	if err := errors.Join(err, out.SyncData(), out.Close()); err != nil {
+	if err := errors.Join(err, out.SyncData(), out.Close(), j.awaitName()); err != nil {
 		return err
 	}
-	if err := j.fs.Rename(draft, j.path(f)); err != nil {
-		return err
-	}
-	return durable.SyncDir(j.fs, j.dir)
+	return j.fs.Rename(draft, j.path(f))
 }
 
 // readHeaders fills in a file of which only the name is known. It skips the payloads, which may be gigabytes in all.

@@ -25,8 +25,9 @@ type Journal struct {
 	dir  string
 	file *chain.Genesis // see Genesis
 
-	writing sync.Mutex // is held while an entry is added, and guards failed
+	writing sync.Mutex // is held while an entry is added, and guards these two
 	failed  error      // of a write, after which nothing is known about what is on disk
+	naming  chan error // gets the outcome of saving the last file's name; nil once that has been taken
 
 	mu      sync.Mutex    // for what follows
 	files   []*file       // in order; Import may have left gaps
@@ -35,7 +36,7 @@ type Journal struct {
 	retired []chain.Bytes // as in Rules
 	index   index
 	newest  []*chain.Block // of the last entry, which Commit may still be writing
-	unsaved bool           // says that it is
+	unsaved int            // how many of the last files are not durable yet
 	exports int            // that are open, during which nothing is forgotten
 	readErr error          // the last of Block
 	changed chan struct{}
@@ -191,48 +192,71 @@ func (j *Journal) Append(e Entry) error {
 }
 
 func (j *Journal) appendAt(end Position, e Entry) error {
-	if err := j.admit(end, e); err != nil {
+	if err := cmp.Or(j.awaitName(), e.check(end)); err != nil {
 		return err
 	} else if e.Decisions != nil {
 		return j.decide(e)
 	}
 	f := fileOf(e)
 	if j.failed = j.write(f, e); j.failed == nil {
-		j.show(f, e, false)
+		j.failed = durable.SyncDir(j.fs, j.dir)
+	}
+	if j.failed == nil {
+		j.show(f, e, 0)
 	}
 	return j.failed
 }
 
-// Commit is Append for an entry that a majority has saved already. Readers see it at once, so
-// the two fsyncs are not in the block's lag. It too returns only when the entry is durable.
-func (j *Journal) Commit(e Entry) error {
+// Commit is Append for an entry that a majority has saved already. Readers see it at once, so no fsync is in the block's lag.
+func (j *Journal) Commit(e Entry) error { return cmp.Or(j.CommitUnsynced(e), j.Sync()) }
+
+// CommitUnsynced is Commit for a caller that keeps its own copy until Sync. The entry's name
+// is saved beside the next one's contents, so each takes the time of one fsync and not of two.
+func (j *Journal) CommitUnsynced(e Entry) error {
 	j.writing.Lock()
 	defer j.writing.Unlock()
-	if err := j.admit(j.State().End, e); err != nil {
+	if e.Decisions != nil {
+		return j.appendAt(j.State().End, e)
+	} else if err := cmp.Or(j.failed, e.check(j.State().End)); err != nil {
 		return err
-	} else if e.Decisions != nil {
-		return j.decide(e)
 	}
 	f := fileOf(e)
-	j.show(f, e, true)
-	j.failed = j.write(f, e)
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.unsaved = j.failed != nil
+	j.show(f, e, 1)
+	if j.failed = j.write(f, e); j.failed != nil {
+		return j.failed
+	}
+	named := make(chan error, 1)
+	j.naming = named
+	go func() {
+		err := durable.SyncDir(j.fs, j.dir)
+		if err == nil {
+			j.mu.Lock()
+			j.unsaved--
+			j.mu.Unlock()
+		}
+		named <- err
+	}()
+	return nil
+}
+
+// Sync returns once all entries are durable.
+func (j *Journal) Sync() error {
+	j.writing.Lock()
+	defer j.writing.Unlock()
+	return j.awaitName()
+}
+
+func (j *Journal) awaitName() error {
+	if j.naming != nil {
+		j.failed, j.naming = cmp.Or(j.failed, <-j.naming), nil
+	}
 	return j.failed
 }
 
-func (j *Journal) admit(end Position, e Entry) error {
-	if j.failed != nil {
-		return j.failed
-	}
-	return e.check(end)
-}
-
-func (j *Journal) show(f *file, e Entry, unsaved bool) {
+func (j *Journal) show(f *file, e Entry, unsaved int) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.files, j.newest, j.unsaved = append(j.files, f), e.Blocks, unsaved
+	j.files, j.newest, j.unsaved = append(j.files, f), e.Blocks, j.unsaved+unsaved
 	j.index.add(f)
 	j.readErr = cmp.Or(j.readErr, j.checkSuspects())
 	j.announce()
@@ -250,11 +274,7 @@ func (j *Journal) announce() {
 func (j *Journal) Forget(height uint64) {
 	j.mu.Lock()
 	var gone []*file
-	kept := 1
-	if j.unsaved {
-		kept++
-	}
-	for j.exports == 0 && len(j.files) > kept && (j.files[0].height <= height || j.isForeign(j.files[0])) {
+	for j.exports == 0 && len(j.files) > 1+j.unsaved && (j.files[0].height <= height || j.isForeign(j.files[0])) {
 		j.index.remove(j.files[0])
 		gone, j.files = append(gone, j.files[0]), j.files[1:]
 	}

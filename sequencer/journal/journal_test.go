@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	mathrand "math/rand/v2"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -135,6 +137,48 @@ func TestForgettingDuringACommitLeavesADurableEntry(t *testing.T) {
 	err = r.Commit(r.next(first, 1))
 	if names, _ := r.fs.List("/"); err == nil || len(names) != 1 {
 		t.Errorf("the commit ended with %v, and left %v", err, names)
+	}
+}
+
+func TestAPowerCutAmidUnsyncedCommitsLeavesNoGapAndLosesAtMostTheLast(t *testing.T) {
+	r, chance := newRig(t), mathrand.New(mathrand.NewPCG(1, 1))
+	var mu sync.Mutex
+	var committed uint64
+	cuts := map[*vfs.MemFS]uint64{}
+	tip := r.commit(r.next(block0, 1))
+	var err error
+	r.Journal, err = journal.Open(errorfs.Wrap(r.fs, errorfs.InjectorFunc(func(errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		cuts[r.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * chance.IntN(2), RNG: chance})] = committed
+		return nil
+	})), "/", network.Genesis)
+	r.check(err)
+	const final = 10
+	for range 2 * final {
+		e := r.next(tip, 1)
+		r.check(r.CommitUnsynced(e))
+		mu.Lock()
+		tip, committed = e.Tip(), e.Tip().Height
+		mu.Unlock()
+		r.Forget(min(tip.Height, final))
+	}
+	r.check(r.Sync())
+	if r.crash(); r.State().End.Tip != tip.Hash() {
+		t.Error("after Sync it ends at", r.State().End)
+	}
+	for disk, committed := range cuts {
+		j, err := journal.Open(disk, "/", network.Genesis)
+		r.check(err)
+		at := j.State().Tip
+		if at == nil || at.Height+1 < committed {
+			t.Fatalf("with block %d committed, it ends at %v", committed, at)
+		}
+		for ; at.Height > final+1; at = j.Header(at.ParentRef()) {
+			if j.Header(at.ParentRef()) == nil {
+				t.Fatal("it lacks the parent of block", at.Ref())
+			}
+		}
 	}
 }
 

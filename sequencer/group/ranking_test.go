@@ -15,11 +15,11 @@ import (
 func offersOver(t *testing.T, surveys int, own time.Duration, edit func(theirs *report, self Member)) (offers int) {
 	testmark.OnFakeClock(t, func(t *testing.T) {
 		self, other := Member{make(ed25519.PublicKey, 32), "a:1"}, Member{append(make(ed25519.PublicKey, 31), 1), "b:1"}
-		n, members := &nearest{offers: map[string]offer{}}, rosterOf(configurationOf([]Member{self, other}))
-		theirs := report{Reach: 20 * time.Millisecond, Standing: journal.Standing{Open: true, Current: true}}
+		n, members := &ranking{offers: map[string]offer{}}, rosterOf(configurationOf([]Member{self, other}))
+		theirs := report{cost: cost{Reach: 20 * time.Millisecond}, Standing: journal.Standing{Open: true, Current: true}}
 		edit(&theirs, self)
 		for range surveys {
-			if _, due := n.consider(true, 7, self, members, answers{self.String(): {report: report{Reach: own}}, other.String(): {report: theirs}}); due {
+			if _, due := n.consider(true, 7, self, members, answers{self.String(): {report: report{cost: cost{Reach: own}}}, other.String(): {report: theirs}}); due {
 				offers++
 			}
 			theirs.Chosen = choice{} // as after its restart
@@ -91,11 +91,11 @@ func TestAnHeirThatHearsNoMajorityIsNotTakenForTheNearest(t *testing.T) {
 	var heirs roster
 	for i, reach := range reaches {
 		heirs = append(heirs, seat{Member: Member{append(make(ed25519.PublicKey, 31), byte(i)), "a:1"}})
-		f.learn(heirs[i].Member, answer{report: report{Reach: reach}}, time.Now())
+		f.learn(heirs[i].Member, answer{report: report{cost: cost{Reach: reach}}}, time.Now())
 	}
 	for i, heir := range f.fitFirst(heirs) {
-		if theirs, _ := f.of(heir.Member); theirs.reach != reaches[len(reaches)-1-i] {
-			t.Errorf("heir %d has a reach of %s", i, theirs.reach)
+		if theirs, _ := f.of(heir.Member); theirs.cost.Reach != reaches[len(reaches)-1-i] {
+			t.Errorf("heir %d has a reach of %s", i, theirs.cost.Reach)
 		}
 	}
 }
@@ -124,16 +124,16 @@ func TestTheOffersToANearerMemberGrowRareThoughEachIsAnotherLeaders(t *testing.T
 	testmark.OnFakeClock(t, func(t *testing.T) {
 		const hours = 6
 		var all []Member
-		var states []*nearest
+		var states []*ranking
 		for i := range byte(5) {
-			all, states = append(all, Member{append(make(ed25519.PublicKey, 31), i), "a:1"}), append(states, &nearest{offers: map[string]offer{}})
+			all, states = append(all, Member{append(make(ed25519.PublicKey, 31), i), "a:1"}), append(states, &ranking{offers: map[string]offer{}})
 		}
 		members, random := rosterOf(configurationOf(all)), rand.New(rand.NewPCG(1, 1))
 		leader, term := 0, uint64(1)
 		for range hours * 3600 {
-			heard := answers{all[4].String(): {report: report{Reach: 20 * time.Millisecond, Standing: journal.Standing{Open: true, Current: true}}}}
+			heard := answers{all[4].String(): {report: report{cost: cost{Reach: 20 * time.Millisecond}, Standing: journal.Standing{Open: true, Current: true}}}}
 			for i, n := range states[:4] {
-				heard[all[i].String()] = answer{report: report{Reach: 90 * time.Millisecond, Offered: n.lastOffer()}}
+				heard[all[i].String()] = answer{report: report{cost: cost{Reach: 90 * time.Millisecond}, Offered: n.lastOffer()}}
 			}
 			offered := false
 			for i, n := range states[:4] {
@@ -148,4 +148,85 @@ func TestTheOffersToANearerMemberGrowRareThoughEachIsAnotherLeaders(t *testing.T
 			t.Errorf("the chain was stopped %d times in %d hours", offers, hours)
 		}
 	})
+}
+
+// leadsOver plays three members of which the first two are near, and the first leads. Commit says what one takes under each at some time.
+// It returns how often the lead has passed, and for how many seconds each has had it.
+func leadsOver(t *testing.T, period time.Duration, chosen bool, save time.Duration, commit func(leader int, at time.Duration) time.Duration) (passes int, led [3]int) {
+	testmark.OnFakeClock(t, func(t *testing.T) {
+		var all []Member
+		for i := range byte(3) {
+			all = append(all, Member{append(make(ed25519.PublicKey, 31), i), "a:1"})
+		}
+		members, leader, term := rosterOf(configurationOf(all)), 0, uint64(1)
+		var states [3]ranking
+		for i, reach := range []time.Duration{20, 20, 90} {
+			states[i].offers, states[i].trips = map[string]offer{}, map[string][]time.Duration{}
+			states[i].note(all[(i+1)%3], reach*time.Millisecond)
+		}
+		if chosen {
+			states[0].choose(choice{all[0].ID(), term})
+		}
+		for began := time.Now(); time.Since(began) < period; time.Sleep(surveyPeriod) {
+			led[leader]++
+			states[leader].took(&states[leader].commits, time.Now().Add(-commit(leader, time.Since(began))))
+			heard := answers{}
+			for i := range states {
+				r := &states[i]
+				r.took(&r.saves, time.Now().Add(-save))
+				r.endPeriod(i == leader, term)
+				own := report{Offered: r.lastOffer(), Standing: journal.Standing{Open: true, Current: true}}
+				own.cost, own.Chosen = r.own(members)
+				heard[all[i].String()] = answer{report: own}
+			}
+			next := leader
+			for i := range states {
+				if heir, due := states[i].consider(i == leader, term, all[i], members, heard); due {
+					next = int(heir.Key[31])
+				}
+			}
+			if next != leader {
+				leader, term, passes = next, term+1, passes+1
+			}
+		}
+	})
+	return passes, led
+}
+
+func steadyCommits(ms ...time.Duration) func(int, time.Duration) time.Duration {
+	return func(leader int, _ time.Duration) time.Duration { return ms[leader] * time.Millisecond }
+}
+
+func TestALeaderWhoseCommitsStaySlowPassesTheLeadThoughItWasChosen(t *testing.T) {
+	for _, chosen := range []bool{false, true} {
+		if passes, led := leadsOver(t, time.Hour, chosen, 0, steadyCommits(600, 45, 115)); passes != 1 || led[0] > 10 || led[2] > 0 {
+			t.Errorf("the lead has passed %d times, and they have led for %v s", passes, led)
+		}
+	}
+}
+
+func TestShortSpellsOfSlowCommitsMoveNoLead(t *testing.T) {
+	spells := func(_ int, at time.Duration) time.Duration {
+		return map[bool]time.Duration{true: time.Second, false: 45 * time.Millisecond}[at%(8*time.Second) < 5*time.Second]
+	}
+	if passes, _ := leadsOver(t, time.Hour, false, 0, spells); passes > 0 {
+		t.Errorf("the lead has passed %d times", passes)
+	}
+}
+
+func TestTheLeadStaysWhenAllDisksAreSlow(t *testing.T) {
+	if passes, _ := leadsOver(t, time.Hour, false, 60*time.Millisecond, steadyCommits(230, 230, 300)); passes > 0 {
+		t.Errorf("the lead has passed %d times", passes)
+	}
+}
+
+func TestWhenAllAreSlowTheLeadSettlesOnTheBestAndSeldomMoves(t *testing.T) {
+	const hours = 12
+	for best, commits := range [][]time.Duration{{300, 600, 900}, {600, 300, 900}, {900, 600, 300}, {600, 600, 600}} {
+		passes, led := leadsOver(t, hours*time.Hour, false, 0, steadyCommits(commits...))
+		t.Log(commits, passes, led)
+		if passes > 3*hours || (best < len(led) && led[best] < hours*3600*99/100) {
+			t.Errorf("with commits of %d ms the lead has passed %d times, and they have led for %v s", commits, passes, led)
+		}
+	}
 }
