@@ -21,13 +21,13 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/core"
-	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/lab/adversary"
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/lab/netem"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/lab/signer"
 	"github.com/tessel-network/tessel/lab/stock"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/wire"
@@ -76,7 +76,10 @@ func (p *process) run(orders *gob.Decoder) (err error) {
 	}
 	p.network.plan, p.network.self, p.network.layout = p.plan, p.self, p.Layout
 	disk := faultfs.Options{SyncDelay: p.self.Group.Fsync}
-	if slices.ContainsFunc(p.plan.Events, func(e scenario.Event) bool { return e.Do == scenario.PowerCut || e.Do == scenario.FailFsync }) {
+	losesWrites := func(e scenario.Event) bool {
+		return (e.Do == scenario.PowerCut || e.Do == scenario.FailFsync) && (!e.Leader || p.self.Group.Signer)
+	}
+	if slices.ContainsFunc(p.plan.Events, losesWrites) {
 		disk.Root = p.DataDir
 	}
 	p.disk, err = faultfs.New(disk)
@@ -100,7 +103,7 @@ func (p *process) run(orders *gob.Decoder) (err error) {
 	running, stop := context.WithCancelCause(context.Background())
 	defer stop(nil)
 	go func() { <-n.Done(); stop(nil) }()
-	if p.self.Group.Signer {
+	if p.self.Group.Signer && !p.Alone {
 		go func() { stop(p.sign(running, n.SubmitURL())) }()
 	}
 	go p.timer.meter(running, p.usage)
@@ -127,7 +130,7 @@ func (p *process) config() node.Config {
 	g := p.self.Group
 	at := p.Layout.address(p.self, p.World.Moves[p.Index])
 	cfg := seams.With(node.Config{
-		Genesis: refchain.NewNetwork(p.Seed).Genesis, DataDir: p.DataDir, Key: p.key(), Checkpoint: p.Checkpoint,
+		Genesis: signer.NetworkOf(p.plan).Genesis, DataDir: p.DataDir, Key: p.key(), Checkpoint: p.Checkpoint,
 		Listen: fmt.Sprintf("/ip4/%s/udp/%d/quic-v1", at.Addr(), at.Port()), NoTCP: true,
 		AllowNet: p.Layout.allowed(), GroupFile: p.GroupFile, RPC: "127.0.0.1:0", Submit: "127.0.0.1:0", History: uint64(g.History),
 		UploadBytesPerSecond: int(g.UploadLimit / 8),

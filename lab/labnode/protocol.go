@@ -62,6 +62,7 @@ type Note struct {
 	Rotate    bool   // it wants to be started again under a new identity
 	Fed       bool   // it has saved a block
 	Sent      []byte // a message that the checker has a use for
+	Unwound   bool   // that member has carried out a reorg
 	Signed    []byte // a header that its member of the group of signers has made
 	Delivered *Delivery
 	Ban       *Ban

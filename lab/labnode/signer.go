@@ -12,19 +12,24 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/lab/netem"
+	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/signer"
 	"github.com/tessel-network/tessel/lab/steps"
 	"github.com/tessel-network/tessel/sequencer"
 	"github.com/tessel-network/tessel/sequencer/group"
 )
 
+// SignerDir, in the data directory, has a member's own state.
+const SignerDir = "signer"
+
 // sign runs this node's member of the group of signers, until ctx ends. The member shares the
 // node's process and disk, so that a fault hits both, as the loss of their machine would.
 func (p *process) sign(ctx context.Context, submitURL string) error {
-	keys := refchain.NewNetwork(p.Seed)
+	keys, rotation := signer.NetworkOf(p.plan), signer.RotationOf(p.plan)
 	cfg := group.Config{Genesis: keys.Genesis, Dir: filepath.Join(p.DataDir, "group"), Key: p.memberKey(p.Index), FS: p.disk}
 	for place, node := range p.plan.Signers() {
 		cfg.Members = append(cfg.Members, p.member(place, node))
@@ -47,14 +52,21 @@ func (p *process) sign(ctx context.Context, submitURL string) error {
 
 	node := client.New(submitURL)
 	defer node.Close()
-	s, err := sequencer.Open(ctx, sequencer.Config{
+	signing := sequencer.Config{
 		Genesis: keys.Genesis, Key: keys.SequencerKey, Node: node, Group: g, Log: slog.Default(),
-		Dir: filepath.Join(p.DataDir, "signer"), FS: p.disk, Stream: p.plan.Chain.Stream,
-	})
+		Dir: filepath.Join(p.DataDir, SignerDir), FS: p.disk, Stream: p.plan.Chain.Stream,
+	}
+	if rotation != nil {
+		signing.NextKey = rotation.Key
+	}
+	s, err := sequencer.Open(ctx, signing)
 	if err != nil {
 		return err
 	}
 	defer s.Close()
+	if rotation != nil {
+		go p.rotate(ctx, s, rotation)
+	}
 
 	var term uint64
 	var leadsFrom time.Duration
@@ -68,12 +80,43 @@ func (p *process) sign(ctx context.Context, submitURL string) error {
 		if slot.At+p.plan.Chain.Interval < leadsFrom {
 			continue
 		}
-		if err := p.fill(ctx, s, slot); err != nil {
+		if err := errors.Join(p.reorg(ctx, s, node, slot), p.fill(ctx, s, slot)); err != nil {
 			slog.Warn("no block", "due", slot.At, "error", err)
 		}
 	}
 	<-ctx.Done()
 	return ctx.Err()
+}
+
+// rotate does an operator's part. Every member submits the record, since any may be down.
+func (p *process) rotate(ctx context.Context, s *sequencer.Sequencer, r *signer.Rotation) {
+	const retry = 200 * time.Millisecond
+	for time.Sleep(r.At - p.now()); ctx.Err() == nil; time.Sleep(retry) {
+		err := s.SubmitRules(ctx, r.Genesis.Record(), false)
+		if slog.Info("submitted the rules record", "error", err); err == nil {
+			return
+		}
+	}
+}
+
+// reorg unwinds the chain if the plan has one in the interval before a slot. The new branch grows at the usual pace.
+func (p *process) reorg(ctx context.Context, s *sequencer.Sequencer, node *client.Client, slot signer.Slot) error {
+	for _, step := range p.plan.Steps {
+		if step.Event.Do != scenario.Reorg || step.At > slot.At || step.At+p.plan.Chain.Interval <= slot.At {
+			continue
+		}
+		height := s.Head().Height
+		fork, err := node.Header(ctx, api.AtHeight(height-min(height, uint64(step.Event.Depth))))
+		if err == nil {
+			err = s.Unwind(fork)
+		}
+		if err != nil {
+			return fmt.Errorf("the reorg: %w", err)
+		}
+		p.note(Note{Unwound: true})
+		return s.Lead(ctx)
+	}
+	return nil
 }
 
 // logSteps says once a second where the time of commits has gone.

@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/lab/labnode"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/node"
 )
 
 // maxReplayedWrites keeps the checker's state within about 3 GB.
@@ -171,4 +172,16 @@ func (t *template) discard() {
 		t.process.kill()
 	}
 	os.RemoveAll(t.dir)
+}
+
+// giveSignersTheirStates spares each member of a group the fetching of its node's state, which a long history would not leave time for.
+func (r *run) giveSignersTheirStates() error {
+	for _, m := range r.members {
+		if m.Group.Signer && m.Group.Data == scenario.AllData && r.roots != nil {
+			if err := faultfs.Copy(filepath.Join(m.dir, labnode.SignerDir), filepath.Join(m.dir, node.StateDir)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

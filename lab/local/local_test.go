@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/scenario"
+	"github.com/tessel-network/tessel/lab/signer"
 )
 
 // TestMain makes the test program serve as the node program too.
@@ -97,6 +98,27 @@ events: [{do: power-cut, at: 2500ms, group: first}]`))
 	i := slices.IndexFunc(run.Blocks, func(b record.Block) bool { return b.SignedAt > 4*time.Second })
 	if len(run.Violations) > 0 || run.Checked["proofs"] == 0 || i < 1 || uint64(steps[len(steps)-1].Height) < run.Blocks[i].Height {
 		t.Errorf("found %v in %v; block %d was the first after the loss, and a node took these steps: %v", run.Violations, run.Checked, i+1, steps)
+	}
+}
+
+func TestARealGroupCarriesOnAHistoryUnwindsAndRotatesItsKey(t *testing.T) {
+	testmark.Slow(t)
+	p := plan(t, `
+warmup: 25s
+blocks: 25
+settle: 0s
+nodes: [{name: first, role: sequencer, signer: true}, {name: others, count: 2, signer: true}, {name: plain}]
+chain: {interval: 1s, history: [{blocks: 20, bytes: 2KB}], eras: [{bytes: 2KB}]}
+queries: {per_second: 2, proofs: 0.5}
+events: [{do: rotate, at: -20s}, {do: reorg, at: 2500ms, depth: 2, every: 4s}]`)
+	run := onTwoHosts(t, p)
+	steps, heights := run.Nodes[3].Steps, map[uint64]bool{}
+	replaced := slices.ContainsFunc(run.Blocks, func(b record.Block) bool {
+		defer func() { heights[b.Height] = true }()
+		return heights[b.Height]
+	})
+	if len(run.Violations) > 0 || !replaced || uint64(steps[len(steps)-1].Height) < signer.RotationOf(p).From {
+		t.Errorf("found %v and %q; a block was replaced: %v; a node took these steps: %v", run.Violations, run.Warnings, replaced, steps)
 	}
 }
 

@@ -302,6 +302,8 @@ func (m *member) heard(n labnode.Note) {
 	case n.Signed != nil:
 		m.r.signers.leader.Store(int64(m.Index))
 		m.r.signers.signed(n.Signed)
+	case n.Unwound:
+		m.r.signers.unwinds.Add(1)
 	case n.Rotate:
 		select {
 		case m.chores <- m.rotate:

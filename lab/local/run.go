@@ -214,6 +214,9 @@ func (r *run) prepare(ctx context.Context) error {
 	if err := r.loadHistory(ctx, earlier == nil); err != nil {
 		return fmt.Errorf("preparing the history: %w", err)
 	}
+	if err := r.giveSignersTheirStates(); err != nil {
+		return err
+	}
 	if r.Start.IsZero() {
 		r.zero = time.Now().Add(r.plan.Warmup + 200*time.Millisecond).Truncate(time.Millisecond)
 		r.chain.Postpone(r.zero)

@@ -87,7 +87,7 @@ func newSequencer(r *run) *sequencer {
 
 func ofChain(e *scenario.Event) bool {
 	return slices.Contains([]scenario.Action{
-		scenario.HaltSequencer, scenario.HaltFinality, scenario.Reorg, scenario.FlipBack, scenario.BadBlock, scenario.BadBranch,
+		scenario.HaltSequencer, scenario.HaltFinality, scenario.Reorg, scenario.Rotate, scenario.FlipBack, scenario.BadBlock, scenario.BadBranch,
 	}, e.Do)
 }
 

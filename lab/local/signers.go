@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/lab/record"
+	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/lab/signer"
 )
 
@@ -16,6 +17,9 @@ import (
 type signers struct {
 	r   *run
 	own bulletin[chain.Bytes]
+
+	genesis *chain.Genesis // with every key that the plan has
+	unwinds atomic.Int64   // by members on this host
 
 	leader atomic.Int64 // the node of this host whose member has signed last
 
@@ -26,12 +30,36 @@ type signers struct {
 }
 
 func newSigners(r *run) *signers {
-	zero := r.chain.Genesis.Block().Header.Hash()
-	return &signers{r: r, known: map[chain.Hash]bool{zero: true}, orphans: make(map[chain.Hash][]*chain.Header)}
+	s := &signers{r: r, genesis: r.chain.Genesis, known: make(map[chain.Hash]bool), orphans: make(map[chain.Hash][]*chain.Header)}
+	if rotation := signer.RotationOf(r.plan); rotation != nil {
+		s.genesis = rotation.Genesis
+	}
+	return s
 }
 
-func (s *signers) open() error { return s.own.open(s.r) }
-func (s *signers) close()      { s.own.server.Close() }
+// open follows the signing of the history.
+func (s *signers) open() error {
+	tip := s.r.chain.Tip()
+	s.known[tip.Hash()], s.highest = true, tip.Height
+	return s.own.open(s.r)
+}
+
+// close warns of any event that the group has not carried out, since the run would pass without it.
+func (s *signers) close() {
+	s.own.server.Close()
+	if rotation := signer.RotationOf(s.r.plan); rotation != nil && s.highest < rotation.From {
+		s.r.warn("the chain did not reach height %d, where its key rotates", rotation.From)
+	}
+	var reorgs int64
+	for _, step := range s.r.plan.Steps {
+		if step.Event.Do == scenario.Reorg {
+			reorgs++
+		}
+	}
+	if done := s.unwinds.Load(); done < reorgs && len(s.r.layout.Hosts) == 1 {
+		s.r.warn("the group carried out only %d of %d reorgs", done, reorgs)
+	}
+}
 
 func (s *signers) run(ctx context.Context) {
 	var reading sync.WaitGroup
@@ -80,7 +108,7 @@ func (s *signers) timeOf(h *chain.Header) time.Duration {
 func (s *signers) learn(raw []byte) *chain.Header {
 	h, err := chain.DecodeHeader(raw)
 	if err == nil {
-		err = s.r.chain.Genesis.VerifyHeader(h)
+		err = s.genesis.VerifyHeader(h)
 	}
 	if err != nil {
 		s.r.warn("a signer made a bad header: %v", err)

@@ -83,6 +83,7 @@ const (
 	MoveSequencer Action = "move-sequencer" // it hands its blocks to the first target
 	HaltFinality  Action = "halt-finality"
 	Reorg         Action = "reorg"
+	Rotate        Action = "rotate"     // a real group changes its key by a rules record
 	FlipBack      Action = "flip-back"  // makes the last abandoned branch the heaviest again
 	BadBlock      Action = "bad-block"  // signs a child of the tip with a defect, and carries on without it
 	BadBranch     Action = "bad-branch" // the same with a heavier branch whose middle block has the defect
@@ -95,7 +96,7 @@ var (
 		Start, Kill, PowerCut, Wipe, OldDisk, FlipBytes, HarmFiles, NewAddress, Churn, Pause, FullDisk, FailFsync,
 		ClockSkew, Partition, Reach, Path, CrossTraffic, SetLink, MoveSequencer, SwitchAttack,
 	}
-	chainActions = []Action{HaltSequencer, HaltFinality, Reorg, FlipBack, BadBlock, BadBranch}
+	chainActions = []Action{HaltSequencer, HaltFinality, Reorg, Rotate, FlipBack, BadBlock, BadBranch}
 )
 
 // Fork places a reorg's common ancestor relative to finality.

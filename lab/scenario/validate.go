@@ -138,16 +138,26 @@ func (f *faults) signers() {
 	if members == 0 {
 		f.where = "events"
 		f.need(!slices.ContainsFunc(s.Events, func(e Event) bool { return e.Leader }), "only a group of signers has a leader")
+		f.need(!slices.ContainsFunc(s.Events, func(e Event) bool { return e.Do == Rotate }), "only a group of signers rotates its key")
 		return
 	}
 	f.where = "signers"
 	f.need(first && (members == 3 || members == 5), "a group has three or five, and one is the sequencer's node")
 	c := &s.Chain
-	f.need(len(c.History) == 0 && !hasRecorded(c.Eras), "they sign only generated blocks, with no history")
+	f.need(!hasRecorded(c.History) && !hasRecorded(c.Eras), "they sign only generated blocks")
 	f.need(c.Ahead == Encrypted || c.Ahead == Clear || c.Ahead == Nothing, "ahead is clear or nothing, or is left out for encrypted segments")
 	f.need(s.Warmup+s.Duration()+s.Settle <= time.Duration(c.FinalityLag)*c.Interval, "nobody certifies their blocks, so finality_lag must outlast the run")
+	rotations := 0
 	for _, e := range s.Events {
-		f.need(e.Do == HaltSequencer || !slices.Contains(chainActions, e.Do), "they cannot do %s", e.Do)
+		switch e.Do {
+		case Reorg:
+			f.need(e.Length == 0 && e.Fork == "" && e.Progress == 0, "their reorg has only a depth and a time")
+		case Rotate:
+			rotations++
+			f.need(rotations == 1 && e.Every == 0 && e.Progress == 0, "they rotate their key once, at a time")
+		default:
+			f.need(e.Do == HaltSequencer || !slices.Contains(chainActions, e.Do), "they cannot do %s", e.Do)
+		}
 	}
 }
 

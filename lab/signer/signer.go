@@ -92,7 +92,7 @@ const keptBelowFinality = 64
 
 // New starts at genesis. Zero is the wall-clock time of the plan's time zero.
 func New(plan *scenario.Plan, roots Roots, zero time.Time) *Signer {
-	s := &Signer{Network: refchain.NewNetwork(plan.Seed), plan: plan, zero: zero, rand: plan.Rand("signer"), roots: roots, inGroup: plan.Signers() != nil}
+	s := &Signer{Network: NetworkOf(plan), plan: plan, zero: zero, rand: plan.Rand("signer"), roots: roots, inGroup: plan.Signers() != nil}
 	s.tip = &link{Block: s.Genesis.Block(), after: newWorkload(plan)}
 	s.final, s.rooted = s.tip, s.tip
 	return s

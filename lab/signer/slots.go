@@ -23,6 +23,9 @@ func (s Slot) Payload() refchain.Payload { return s.Workload.NextPayload(s.shape
 func Slots(plan *scenario.Plan) iter.Seq[Slot] {
 	return func(yield func(Slot) bool) {
 		w, sizes := newWorkload(plan), plan.Rand("signer")
+		for i := range plan.Chain.HistoryBlocks() {
+			w.Skip(shapeOf(scenario.SizeOf(plan.Chain.History, i, sizes.Float64())))
+		}
 		for at := range plan.Signings() {
 			shape := shapeOf(plan.Chain.BlockSize(plan.LastBlockBy(at), sizes.Float64()))
 			if !yield(Slot{at, w, shape}) {
