@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -266,5 +267,60 @@ func TestTheHeadIsSweptOnceASweptSpeculationHasHadAWrongRoot(t *testing.T) {
 	}
 	if s.versions.latest().oldest[extentLog] == oldest {
 		t.Error("all that was swept has been lost")
+	}
+}
+
+func TestAPageThatGrowsDuringAStepOfTheSweepIsNotWrittenTwice(t *testing.T) {
+	fs, workload := vfs.NewCrashableMem(), refchain.New(1, refchain.Reference)
+	s, err := open(tinyOptions(fs, 16<<20), smallPages)
+	must(t, err)
+	s.upkeep.jobs = s.upkeep.jobs[1:] // all but the sweep
+	produceSome(t, s, &workload, 1, 4000)
+	must(t, s.Flush())
+	twice, grown := uint64(0), s.Stats().LiveBytes
+	for range 20 {
+		step, err := s.writer.tidy(nil)
+		if must(t, err); step != nil {
+			s.writer.runSweep(step)
+		}
+		produceSome(t, s, &workload, 1, 50)
+		before := s.disk.ends()[extentLog]
+		step, err = s.writer.tidy(step)
+		must(t, err)
+		s.writer.endSweep(step)
+		twice += s.disk.ends()[extentLog] - before
+		produceSome(t, s, &workload, 1, 50)
+	}
+	if grown = s.Stats().LiveBytes - grown; twice > 0 || grown <= 0 {
+		t.Errorf("%d bytes were swept under the lock, while the extents grew by %d", twice, grown)
+	}
+	must(t, s.Flush())
+	reopened, err := open(tinyOptions(fs.CrashClone(vfs.CrashCloneCfg{}), 16<<20), smallPages)
+	must(t, errors.Join(err, reopened.Damage(), reopened.Scrub(t.Context()), reopened.Close(), s.Close()))
+}
+
+func TestTheSweepOfASmallStateIsLateAfterAFewBlocksAndTakesShortSteps(t *testing.T) {
+	const fullBlockLeaves = 3400
+	s, err := open(tinyOptions(vfs.NewMem(), 512<<20), defaultLimits)
+	must(t, err)
+	workload := refchain.New(1, refchain.Reference)
+	produceSome(t, s, &workload, 1, 4000)
+	v, perBlock := *s.versions.latest(), fullBlockLeaves*defaultLimits.minSweepPerLeaf
+	v.SweepDebt = 4 * perBlock
+	step := s.writer.planSweep(&v)
+	s.writer.endSweep(step)
+	if bytes := int64(step.pass.extentFloor - v.oldest[extentLog]); s.writer.late(&v) == 0 || bytes < 2*perBlock || bytes > 3*perBlock {
+		t.Errorf("with four blocks' sweeping due, %d bytes are late, and a step has %d", s.writer.late(&v), bytes)
+	}
+	must(t, s.Close())
+}
+
+func TestBlocksOfASmallStateDoNotWaitForAFewLateCheckpoints(t *testing.T) {
+	s, extend := withoutUpkeep(t, vfs.NewMem())
+	for s.Durable() == genesis.Ref {
+		extend()
+	}
+	if due := s.disk.limits.minCheckpointBytes / blockWeight; int64(s.Durable().Height) != maxCheckpointFactor*due {
+		t.Errorf("one is due every %d blocks, and a block waited after %d", due, s.Durable().Height)
 	}
 }

@@ -130,13 +130,16 @@ func (b budget) bucketLimit(root totals) int {
 	return int(min(max(fitting, int64(b.bucketBytes)), int64(maxBucketScale*b.bucketBytes)))
 }
 
-// sweepDebt is how much more of the extent log is due after a pass, and so many more bytes in the value log.
-//
-// If the sweep takes n new leaves to go once round the state, the page that it is about to reach has
-// waited for all of them and the one behind it for none, so n/2 are waiting.
-func (b budget) sweepDebt(root totals, p *pass, valueBytes int64) int64 {
+// sweepPerLeaf is the sweep's usual pace. If it takes n new leaves to go once round the state, the page that it is
+// about to reach has waited for all of them and the one behind it for none, so n/2 are waiting.
+func (b budget) sweepPerLeaf(root totals) int64 {
 	room := max(b.treeBytes()-b.fixedBytes(root), 0) / int64(leafBytes)
-	perLeaf := min(max(root.extentBytes/(2*room+1), b.minSweepPerLeaf), b.maxSweepPerLeaf)
+	return min(max(root.extentBytes/(2*room+1), b.minSweepPerLeaf), b.maxSweepPerLeaf)
+}
+
+// sweepDebt is how much more of the extent log is due after a pass, and so many more bytes in the value log.
+func (b budget) sweepDebt(root totals, p *pass, valueBytes int64) int64 {
+	perLeaf := b.sweepPerLeaf(root)
 	// Keys that are written again and again, and a budget that has shrunk, leave more than that.
 	excess := min(max(float64(2*int64(root.waiting)*perLeaf)/float64(root.extentBytes+1), 1), 2)
 	pace := max(float64(perLeaf)*excess*excess, min(float64(perLeaf)*(0.5+2.5*b.reserveUsed(root)), float64(b.maxSweepPerLeaf)))

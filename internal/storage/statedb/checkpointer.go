@@ -67,13 +67,16 @@ func (c *checkpointer) overdue() int64 {
 	last := c.last.Load()
 	head, blocks := c.versions.progress()
 	work := max(int64(sum(c.ends())-last.written), (blocks-last.blocks)*blockWeight)
-	due := c.dueBytes(head, work)
+	overdue, much := work/c.dueBytes(head, work), maxCheckpointFactor*c.limits.minCheckpointBytes
+	// A small state has a checkpoint due every second of the peak. If there is room, blocks need not wait for slower ones.
+	if overdue >= mostOverdue && work < min(much, c.freeBytes()/crampedShare) {
+		overdue = mostOverdue - 1
+	}
 	if head.redo == nil || !head.redo.logged {
-		return work / due
+		return overdue
 	}
 	// The work of unrecorded passes is no reason for the writer to wait.
-	soon := min(work/(maxCheckpointFactor*c.limits.minCheckpointBytes), 1)
-	return max(work/due, soon, (head.redo.total-last.redoBytes)/c.budget.redoBytes())
+	return max(overdue, min(work/much, 1), (head.redo.total-last.redoBytes)/c.budget.redoBytes())
 }
 
 // dueBytes is how much work makes a checkpoint due. It looks at the free disk only once there has been some.

@@ -88,12 +88,12 @@ func (w *worker) recordRedo() {
 	for i := range w.steps {
 		s, start := &w.steps[i], len(changes)
 		switch {
-		case s.at.Len < levels:
+		case s.at.Len < levels || s.swept == partOfSwept:
 			continue
+		case s.action == rewritePage || s.swept == wholeSwept:
+			changes = appendPages(changes, s.node, s.at)
 		case s.action == addLeaves:
 			changes = appendWrites(changes, s)
-		case s.action == rewritePage:
-			changes = appendPages(changes, s.node, s.at)
 		}
 		if len(changes) == start {
 			continue

@@ -9,13 +9,13 @@ import (
 )
 
 // sweep is one step of the sweep, which is read, merged and written without the lock on changes. The lock is needed only to
-// plan it, and to put its pages in the tree. A page that has got more leaves meanwhile keeps those. One for which
-// that will not do is rewritten under the lock, and its first copy is garbage.
+// plan it, and to put its pages in the tree. A page that has got more leaves meanwhile keeps those. One that has
+// lost some, or been rewritten, is swept again under the lock, and its first copy is garbage.
 type sweep struct {
 	pass     *pass // its trees are aside
 	pin      *pin  // keeps only files
 	reclaims uint64
-	bytes    int64
+	workers  int
 	pages    []sweptPage // in path order
 	stored   []shard     // that have more of them
 	ended    chan struct{}
@@ -27,18 +27,25 @@ type sweptPage struct {
 }
 
 // sweepStep is the most that is swept between two turns at the lock, which may come only once a block.
-func (l *limits) sweepStep() int64 { return 32 * l.minSweepBytes }
+// A block may have to wait for one, and the next is late once as much again is due. So a small state, whose writes
+// cost far more while the sweep is behind, takes only what two full blocks make due.
+func (b budget) sweepStep(root totals) int64 {
+	return min(max(b.longestStep()*b.sweepPerLeaf(root)/b.maxSweepPerLeaf, root.extentBytes/128), b.longestStep())
+}
+
+func (l *limits) longestStep() int64 { return 32 * l.minSweepBytes }
 
 // planSweep is called with the lock. It returns nil if nothing is due.
 func (w *writer) planSweep(v *version) *sweep {
-	oldest, due := v.oldest[extentLog], min(v.SweepDebt, w.limits.sweepStep())
+	oldest, due := v.oldest[extentLog], min(v.SweepDebt, w.budget.sweepStep(v.totals))
 	if w.versions.firstDamage() != nil { // a step that meets it is written in vain, after every block
 		due = min(due, 4*w.limits.minSweepBytes)
 	}
 	if due < w.limits.minSweepBytes || oldest == noAddress {
 		return nil
 	}
-	s := &sweep{pass: w.newPass(v, v.Block.Height, nil), pin: w.versions.retainFiles(v), reclaims: w.reclaims, bytes: due, ended: make(chan struct{})}
+	s := &sweep{pass: w.newPass(v, v.Block.Height, nil), pin: w.versions.retainFiles(v), reclaims: w.reclaims, ended: make(chan struct{})}
+	s.workers = 1 + int(min(v.SweepDebt, w.limits.longestStep())*3/w.limits.longestStep()) // one is the cheapest, and keeps up with the tip
 	s.pass.trees, s.pass.workers, s.pass.extentFloor = w.aside(), nil, oldest+uint64(due)
 	s.collect(v.root, proof.Prefix{})
 	w.sweeping.Store(s)
@@ -84,7 +91,7 @@ func (w *writer) runSweep(s *sweep) {
 		tasks, rest = append(tasks, rest[:n]), rest[n:]
 	}
 	w.sweepers.resize(min((w.cores+1)/2, 1+int(w.budget.bytes()/(4*workerBytes))))
-	w.sweepers.most = 1 + int(3*s.bytes/w.limits.sweepStep()) // one is the cheapest, and keeps up with the tip
+	w.sweepers.most = s.workers
 	w.sweepers.each(len(tasks), func(own *worker, i int) { own.sweepPages(p, tasks[i]) })
 	if p.logs[extentLog].flush() != nil {
 		s.pages = nil
@@ -132,7 +139,7 @@ func (w *writer) awaitSweep() {
 
 // late is how much more is due than may wait.
 func (w *writer) late(v *version) int64 {
-	return max(v.SweepDebt-w.limits.sweepStep()-v.extentBytes/128, 0)
+	return max(v.SweepDebt-w.budget.sweepStep(v.totals)-v.extentBytes/128, 0)
 }
 
 // overdue is what a pass of some writes must sweep itself, because there has been no time between blocks. That
@@ -158,41 +165,45 @@ func (w *writer) withSweep(v *version, s *sweep, height uint64, keepSplits bool)
 	}
 	p := w.newPass(v, height, nil)
 	p.keepSplits, p.swept, p.prefetched = keepSplits, s, s.pass.prefetched
-	next, _, err := w.derive(v, p, nil, min(int64(s.pass.extentFloor-oldest), w.limits.sweepStep()))
+	next, _, err := w.derive(v, p, nil, min(int64(s.pass.extentFloor-oldest), w.limits.longestStep()))
 	if err == nil && next.root.hash != v.root.hash { // a hash has changed in memory, and those above it now fit it
 		err = wrongHash(proof.Prefix{})
 	}
 	return next, err
 }
 
-// rebased returns what a page becomes, or nil if it has to be rewritten now.
-func (s *sweep) rebased(of *step, height uint64) *node {
-	i, found := slices.BinarySearchFunc(s.pages, of.at.Bits, func(p sweptPage, bits uint64) int { return cmp.Compare(p.at.Bits, bits) })
-	if !found || s.pages[i].at != of.at || s.pages[i].next == nil {
-		return nil
+// written returns what the step has made of a page, and the leaves that have come since. It is nil if the page has to be rewritten now.
+func (s *sweep) written(now *node, at proof.Prefix) (next *node, since []leaf) {
+	i, found := slices.BinarySearchFunc(s.pages, at.Bits, func(p sweptPage, bits uint64) int { return cmp.Compare(p.at.Bits, bits) })
+	if !found || s.pages[i].at != at || s.pages[i].next == nil {
+		return nil, nil
 	}
-	next, now := s.pages[i].next, page(of.node.data)
-	since, ok := now.leavesSince(s.pages[i].old.data)
-	switch {
-	case ok && len(since) == 0 && next.hash == of.node.hash:
-		return of.in.adopted(next, of.at.Len, height)
-	case !ok || len(since) == 0 || next.isInner():
-		return nil
+	since, ok := page(now.data).leavesSince(s.pages[i].old.data)
+	if next = s.pages[i].next; !ok || len(since) == 0 && next.hash != now.hash {
+		return nil, nil
 	}
-	n := of.in.newPageNode(next.data, since)
-	to := page(n.data)
-	to.setHeight(height)
+	return next, since
+}
+
+// planSwept puts what the sweep has written in place of a page, and applies the later leaves to that as edits.
+// Only a bucket that has been cut differently is read.
+func (w *worker) planSwept(s step, next *node, since []leaf) error {
+	edits, tiles, from := make([]edit, len(since)), page(s.node.data).buckets(), len(w.steps)
+	w.hints = make(hints, len(since))
 	for i := range since {
-		from, _ := tileAlong(now.buckets(), of.at.Bits, since[i].path.bits())
-		into, _ := tileAlong(to.buckets(), of.at.Bits, since[i].path.bits())
-		was, is := &now.buckets()[from], &to.buckets()[into]
-		if was.depth != is.depth {
-			return nil
-		}
-		is.hash, is.keys = was.hash, was.keys
+		bits := since[i].path.bits()
+		index, _ := tileAlong(tiles, s.at.Bits, bits)
+		edits[i], w.hints[i] = edit{leaf: since[i], source: logged}, hint{bits: bits, bucket: tiles[index]}
 	}
-	n.hash, n.keys = of.node.hash, of.node.keys
-	return n
+	if err := w.plan(s.in.adopted(next, s.at.Len, w.pass.height), s.at, edits, s.in); err != nil {
+		return err
+	}
+	for i := from; i < len(w.steps); i++ {
+		w.steps[i].swept = partOfSwept
+	}
+	top := &w.steps[len(w.steps)-1]
+	top.swept, top.at, top.store, w.hints = wholeSwept, s.at, s.store, nil
+	return nil
 }
 
 // leavesSince reports whether a page is an older one with more leaves over it, and lists those.

@@ -19,6 +19,7 @@ type worker struct {
 	nodes, passing trees
 	stores         bool
 	undo           *reverseDiff
+	hints          hints
 
 	steps   []step
 	wants   []want
@@ -43,8 +44,8 @@ type step struct {
 	action  action
 	node    *node // the old one, in memory unless it is kept; and then the new one
 	old     *node // as the tree had it
-	swept   *node // the new one, if the sweep has written it beside the lock
-	page    page  // the new one, if it has only got more leaves
+	swept   sweptPart
+	page    page // the new one, if it has only got more leaves
 	at      proof.Prefix
 	edits   []edit
 	buckets int // how many it touches
@@ -52,6 +53,15 @@ type step struct {
 	store   bool
 	in      *trees
 }
+
+// sweptPart says whether a step is of a subtree that the sweep has written beside the lock.
+type sweptPart uint8
+
+const (
+	notSwept sweptPart = iota
+	partOfSwept
+	wholeSwept
+)
 
 type action uint8
 
@@ -89,7 +99,7 @@ type owed struct {
 }
 
 func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *reverseDiff) (outcome, error) {
-	w.pass, w.undo = p, undo
+	w.pass, w.undo, w.hints = p, undo, p.hints
 	w.circuit.reset()
 	w.space.reset()
 	w.entries, w.extentBytes = w.entries[:0], 0
@@ -135,7 +145,7 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 
 // letGo empties the lists, which would otherwise keep an old tree and a window's edits alive.
 func (w *worker) letGo() {
-	w.pass, w.undo, w.wants, w.marks = nil, nil, w.wants[:0], w.marks[:0]
+	w.pass, w.undo, w.hints, w.wants, w.marks = nil, nil, nil, w.wants[:0], w.marks[:0]
 	w.steps, w.buckets, w.groups = emptied(w.steps), emptied(w.buckets), emptied(w.groups)
 	w.built, w.owed, w.keyed = emptied(w.built[:cap(w.built)]), emptied(w.owed), emptied(w.keyed[:cap(w.keyed)])
 }
@@ -220,6 +230,11 @@ func (w *worker) plan(n *node, at proof.Prefix, edits []edit, in *trees) (err er
 			}
 		}
 	} else {
+		if p.swept != nil && s.node.oldest[extentLog] < p.extentFloor {
+			if next, since := p.swept.written(s.node, at); next != nil {
+				return w.planSwept(s, next, since)
+			}
+		}
 		w.planPage(&s)
 	}
 	w.steps = append(w.steps, s)
@@ -234,11 +249,7 @@ func (w *worker) planPage(s *step) {
 	}
 	s.action = addLeaves
 	if s.node.oldest[extentLog] < p.extentFloor {
-		if s.action = rewritePage; p.swept != nil {
-			if s.swept = p.swept.rebased(s, p.height); s.swept != nil {
-				return
-			}
-		}
+		s.action = rewritePage
 	} else if p.limits.overflows(pg.waiting(), s.edits) {
 		s.action = rewritePage
 		p.overflowBytes.Add(s.node.extentBytes)
@@ -263,7 +274,7 @@ func (w *worker) planPage(s *step) {
 			b.waiting, waiting = cutLeaves(waiting, last)
 			b.edits, edits = cutEdits(edits, last)
 			wanted := pg.wantBucket(i)
-			if b.known = p.hints.before(proof.Prefix{Bits: first, Len: tiles[i].depth}); b.known != nil {
+			if b.known = w.hints.before(proof.Prefix{Bits: first, Len: tiles[i].depth}); b.known != nil {
 				wanted = want{}
 			} else if w.tryCache(&b, &tiles[i]) {
 				wanted = want{}
@@ -393,17 +404,16 @@ func (w *worker) build() (err error) {
 			b = built{in.newInner(left.node, right.node, s.at.Len), w.join(left.timeline, right.timeline)}
 		case addLeaves:
 			b.node = w.withLeaves(s)
-			added += int64(b.node.waiting - s.node.waiting)
+			if s.swept == notSwept {
+				added += int64(b.node.waiting - s.node.waiting)
+			}
 			b.timeline, groups = w.describePage(s.node.data, s.page, buckets[:s.buckets], groups)
 		case rewritePage:
 			var extent []byte
 			if s.extent > 0 {
 				extent = w.wants[s.extent-1].data
 			}
-			if b.node = s.swept; b.node == nil {
-				b.node, err = w.rewriter.rewrite(w.pass, s, extent)
-			}
-			if err != nil {
+			if b.node, err = w.rewriter.rewrite(w.pass, s, extent); err != nil {
 				return err
 			}
 			b.first = w.given(&b.node.hash, b.node.keys)
