@@ -88,6 +88,9 @@ type Peer struct {
 	Address     string   `json:"address,omitzero"` // private
 	Direction   string   `json:"direction"`        // "inbound" or "outbound"
 	Transport   string   `json:"transport"`        // "quic" or "tcp"
+	Direct      bool     `json:"direct"`           // datagrams reach it. Otherwise they are tunnelled through the connection, which is slower
+	Version     string   `json:"version"`          // by its own word; empty if it is of 28fb20fa, which does not say
+	Head        uint64   `json:"head"`             // the highest block that it says it holds
 	Slot        string   `json:"slot"`
 	Group       string   `json:"group"` // in public, a number that only tells groups apart
 	RTTMs       float64  `json:"rttMs"`

@@ -13,6 +13,7 @@ import (
 	"github.com/tessel-network/tessel/internal/peers/peerset"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/util/textfile"
+	"github.com/tessel-network/tessel/internal/util/version"
 )
 
 // The blocks on their way to the state get an eighth of the memory budget, up to maxShareBytes. Connections may hold
@@ -52,7 +53,7 @@ const marginHeaderBytes = 4 << 20
 // policies fills in those of the policies' settings that need no open disk or port.
 func (c *Config) policies() (core.Config, error) {
 	p := core.Config{
-		Peers: peerset.Config{Hidden: c.Hidden, AllowNets: c.AllowNet, MaxPeers: c.MaxPeers},
+		Peers: peerset.Config{Version: version.String(), Hidden: c.Hidden, AllowNets: c.AllowNet, MaxPeers: c.MaxPeers},
 		Stages: stages.Config{Genesis: c.Genesis, MaxHeadAge: c.MaxHeadAge, AllowStaleStart: c.AllowStaleStart,
 			Rule: c.Rule, RuleName: c.RuleName, MemoryBytes: c.payloadBytes(), HeaderBytes: c.headerBytes(), Readers: 2 * c.Cores, ReaderTimeout: readerTimeout,
 			ScrubBytesPerSecond: stages.ScrubBytesPerSecond, ForkTime: stages.ForkTime, ScanTime: c.ScanTime},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/tessel-network/tessel/chain"
 )
@@ -21,6 +22,7 @@ const (
 	KindGetIntroduction
 	KindIntroduction
 	// 11 was sent by d759740e, and must not be used again. 12 and 13 are in rules.go.
+	KindTryTCP Kind = 14
 )
 
 // MaxAddresses is the most that one message may list.
@@ -37,6 +39,7 @@ func init() {
 	Register(Spec{"upgrade", Control, 64, func() Message { return new(Upgrade) }})
 	Register(Spec{"get-introduction", Control, 64, func() Message { return new(GetIntroduction) }})
 	Register(Spec{"introduction", Control, 128, func() Message { return new(Introduction) }})
+	Register(Spec{"try-tcp", Control, 64, func() Message { return new(TryTCP) }})
 }
 
 // Purpose is why a node dialled.
@@ -70,6 +73,23 @@ type Hello struct {
 	Starved bool
 	// Rules names the sender's rules record, or is zero.
 	Rules chain.RecordID
+	// Version names the sender's build, in at most MaxVersionBytes, and the rest its head. They are only for operators, and release 28fb20fa sends none.
+	Version            []byte
+	Height, HeadTimeMs uint64
+}
+
+// MaxVersionBytes bounds Hello.Version.
+const MaxVersionBytes = 64
+
+// Printable is a peer's name for its build, cut to MaxVersionBytes, with nothing that a terminal or a table would act on.
+func Printable(version []byte) string {
+	text := slices.Clone(version[:min(len(version), MaxVersionBytes)])
+	for i, b := range text {
+		if b <= ' ' || b > '~' {
+			text[i] = '?'
+		}
+	}
+	return string(text)
 }
 
 func (*Hello) Kind() Kind { return KindHello }
@@ -88,6 +108,9 @@ func (m *Hello) Fields(c *Codec) {
 	c.Bool(12, &m.Starved)
 	Uint(c, 13, &m.Rules.Number)
 	c.Fixed(14, m.Rules.Hash[:])
+	c.Bytes(15, &m.Version, MaxVersionBytes)
+	Uint(c, 16, &m.Height)
+	Uint(c, 17, &m.HeadTimeMs)
 }
 
 // Ping asks for a Pong.
@@ -156,6 +179,15 @@ func (m *Introduction) Fields(c *Codec) {
 	c.Bool(1, &m.Listen)
 	Optional(c, 2, &m.Peer, AddressFormat)
 }
+
+// TryTCP asks the dialler to connect again over TCP, since the listener's UDP delivers badly.
+type TryTCP struct {
+	// PatienceMs is how much longer than their round trip TCP may take to answer. Beyond that it shares the datagrams' queue.
+	PatienceMs uint32
+}
+
+func (*TryTCP) Kind() Kind        { return KindTryTCP }
+func (m *TryTCP) Fields(c *Codec) { Uint(c, 1, &m.PatienceMs) }
 
 // Goodbye says why the sender is closing the connection.
 type Goodbye struct {

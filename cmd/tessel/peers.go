@@ -61,13 +61,16 @@ func (peersList) Run(ctx context.Context, c *peersCommand, from *cli.Sources, ou
 
 func printPeers(out io.Writer, peers []api.Peer) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PEER\tADDRESS\tDIR\tSLOT\tGROUP\tRTT\tAGE\tSCORE\tWHY")
+	fmt.Fprintln(table, "PEER\tADDRESS\tDIR\tVIA\tVERSION\tHEAD\tSLOT\tGROUP\tRTT\tAGE\tSCORE\tWHY")
 	for _, p := range peers {
-		p.Address = cmp.Or(p.Address, "-")
+		via := "QUIC"
 		if p.Transport == "tcp" {
-			p.Address += " (TCP)"
+			via = "TCP"
+		} else if !p.Direct {
+			via = "tunnel"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%+.2f\t%s\n", cmp.Or(shortID(p.ID), "-"), p.Address, strings.TrimSuffix(p.Direction, "bound"),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%+.2f\t%s\n", cmp.Or(shortID(p.ID), "-"), cmp.Or(p.Address, "-"),
+			strings.TrimSuffix(p.Direction, "bound"), via, cmp.Or(p.Version, "-"), p.Head,
 			p.Slot, p.Group, units.Ms(p.RTTMs), units.Ms(p.AgeMs), p.Score, strings.Join(p.Reasons, "; "))
 	}
 	table.Flush()

@@ -28,12 +28,16 @@ var (
 	errWrongPeer = errors.New("another node has that address")
 )
 
-func (p *process) Dial(to wire.Address, done func(*machine.Peer, error)) {
+func (p *process) Dial(to wire.Address, done func(*machine.Peer, error)) { p.dial(to, false, done) }
+
+func (p *process) DialTCP(to wire.Address, done func(*machine.Peer, error)) { p.dial(to, true, done) }
+
+func (p *process) dial(to wire.Address, tcp bool, done func(*machine.Peer, error)) {
 	far := p.host.net.listeners[to.At]
 	if far != nil && far.Node.NAT {
 		far = nil
 	}
-	p.connect(far, machine.Peer{ID: to.ID, Remote: to.At, Outbound: true}, done)
+	p.connect(far, machine.Peer{ID: to.ID, Remote: to.At, Outbound: true, TCP: tcp}, done)
 }
 
 // connect begins a handshake with far, which is nil if nobody will hear it.
@@ -49,7 +53,7 @@ func (p *process) connect(far *Host, peer machine.Peer, done func(*machine.Peer,
 		p.After(dialTimeout, func() { done(nil, errTimeout) })
 		return
 	}
-	peer.TCP = h.Node.BlockedUDP || far.Node.BlockedUDP
+	peer.TCP = peer.TCP || h.Node.BlockedUDP || far.Node.BlockedUDP
 	c := p.newConn(far, peer)
 	c.dialled = done
 	p.After(dialTimeout, func() { c.fail(errTimeout) })

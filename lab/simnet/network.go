@@ -215,6 +215,7 @@ type Rule struct {
 	Delay    time.Duration
 	Loss     float64
 	Rate     scenario.Rate // of each pair's path, if not zero
+	OnlyUDP  bool          // it leaves TCP alone
 }
 
 // AddRule puts a rule in force, until the function that it returns is called.

@@ -22,11 +22,12 @@ const (
 	goodbye     // a close, or the reset with which a node answers a stranger's packet
 	dialRequest // the two messages of AutoNAT
 	dialResponse
+	knock // at the other transport, which is answered by a refusal
 )
 
 // signalBytes are the sizes of the trains that carry no stream. The last two of a
 // handshake stand also for opening the streams. A test in package p2p holds a node to them.
-var signalBytes = [...]int64{hello: 2600, welcome: 2900, finished: 2700, refusal: 100, goodbye: 70, dialRequest: 250, dialResponse: 200}
+var signalBytes = [...]int64{hello: 2600, welcome: 2900, finished: 2700, refusal: 100, goodbye: 70, dialRequest: 250, dialResponse: 200, knock: 100}
 
 // train is a run of packets on their way. A train of data turns round at its
 // destination, and comes back as the acks for it.
@@ -134,7 +135,7 @@ func (c *conn) cross(t *train) {
 func (c *conn) applyRules(t *train, path *Rule) {
 	h := c.host
 	for _, r := range h.net.rules {
-		if !r.From[h.Node.Index] || !r.To[c.farHost.Node.Index] {
+		if !r.From[h.Node.Index] || !r.To[c.farHost.Node.Index] || (r.OnlyUDP && c.tcp) {
 			continue
 		}
 		path.Block, path.Delay, path.Loss = path.Block || r.Block, path.Delay+r.Delay, path.Loss+r.Loss
@@ -221,6 +222,8 @@ func (t *train) land(h *Host) {
 			t.repeat(h, t)
 			return
 		}
+	case t.kind == knock:
+		h.process.answerProbe(t.from)
 	case c.state == closed || c.process != h.process:
 		if t.kind == data && t.datagrams == 0 && c.process.at == h.at {
 			c.signal(goodbye)

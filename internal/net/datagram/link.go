@@ -44,7 +44,7 @@ type Link struct {
 	out   sender
 }
 
-// NewLink starts a link, which keeps peer.Stalled up to date. Unless udp is set, it
+// NewLink starts a link, which keeps peer.Stalled and peer.Direct up to date. Unless udp is set, it
 // only ever uses its tunnel.
 func (n *Node) NewLink(now time.Duration, c Carrier, peer *machine.Peer, udp bool) *Link {
 	n.links++
@@ -121,6 +121,7 @@ func (l *Link) serve(now time.Duration) {
 	l.reportIfDue(now)
 	l.refreshBase(now)
 	l.schedule(now)
+	l.peer.Direct = l.Direct()
 }
 
 // schedule puts the link in the node's queues.

@@ -29,7 +29,7 @@ var (
 type dial struct {
 	to    wire.Address
 	punch *partner // nil unless it punches a hole
-	// tcpFirst says that QUIC has lately let such a dial through, and then failed.
+	// tcpFirst says that the machine has asked for TCP, or that QUIC has lately let such a dial through and then failed.
 	tcpFirst bool
 	// connected takes the session, before any of its streams is served.
 	connected func(*session)
@@ -72,13 +72,18 @@ func (n *Network) Dial(to wire.Address, done func(*machine.Peer, error)) {
 	n.startDial(&dial{to: to}, done)
 }
 
+// DialTCP implements machine.Env.
+func (n *Network) DialTCP(to wire.Address, done func(*machine.Peer, error)) {
+	n.startDial(&dial{to: to, tcpFirst: n.tcp != nil}, done)
+}
+
 func (n *Network) startDial(d *dial, done func(*machine.Peer, error)) {
 	d.to.At = unmapped(d.to.At)
 	if err := n.mayDial(d.to); err != nil {
 		n.After(0, func() { done(nil, err) })
 		return
 	}
-	d.tcpFirst = n.triesTCPFirst(d.to.At)
+	d.tcpFirst = d.tcpFirst || n.triesTCPFirst(d.to.At)
 	answered := false // belongs to the turn
 	answer := func(p *machine.Peer, err error) {
 		if !answered {

@@ -140,19 +140,3 @@ func (p *udpPort) send(from udp.Source, datagrams []byte, each int, to *net.UDPA
 	}
 	return true
 }
-
-// SendRefusals is the packets of its connections that this machine has refused to send. It needs no turn.
-func (n *Network) SendRefusals() (all udp.Refusals) {
-	if n.quic == nil {
-		return all
-	}
-	for _, port := range n.quic.all() {
-		if s, ok := port.socket.(udp.Socket); ok {
-			r := s.Refusals()
-			if all.Count += r.Count; r.Count > 0 && (all.Last == nil || r.Ago < all.Ago) {
-				all.Last, all.Ago = r.Last, r.Ago
-			}
-		}
-	}
-	return all
-}

@@ -101,13 +101,17 @@ func tune(socket syscall.Conn) {
 // tcpDialer dials from the address that the node listens on.
 type tcpDialer struct{ from netip.Addr }
 
-func (t tcpDialer) DialContext(ctx context.Context, family, to string) (net.Conn, error) {
+func (t tcpDialer) connect(ctx context.Context, family, to string) (net.Conn, error) {
 	var dialer net.Dialer
 	if !t.from.IsUnspecified() {
 		dialer.LocalAddr = &net.TCPAddr{IP: t.from.AsSlice()}
 	}
+	return dialer.DialContext(ctx, family, to)
+}
+
+func (t tcpDialer) DialContext(ctx context.Context, family, to string) (net.Conn, error) {
 	start := time.Now()
-	c, err := dialer.DialContext(ctx, family, to)
+	c, err := t.connect(ctx, family, to)
 	if err != nil {
 		return nil, err
 	}

@@ -112,6 +112,7 @@ func connections(peers []peerset.PeerStatus, private bool) []api.Peer {
 		}
 		out[i] = api.Peer{
 			Direction: "inbound", Transport: "quic", Slot: p.Slot, Group: numbers[p.Group], RTTMs: milliseconds(p.RTT),
+			Direct: p.Direct, Version: p.Version, Head: p.Head,
 			AgeMs: uint64(p.Age.Milliseconds()), Score: p.Score, ServedBytes: p.ServedBytes, Reasons: p.Reasons,
 		}
 		if p.Outbound {

@@ -98,6 +98,9 @@ func (h *handshake) sendHello(now time.Time, c *conn, purpose wire.Purpose, echo
 		Observed:   c.Remote,
 		TimeMs:     uint64(now.UnixMilli()),
 		Weight:     h.tip.weight,
+		Height:     h.tip.height,
+		HeadTimeMs: uint64(max(h.tip.signed.UnixMilli(), 0)),
+		Version:    []byte(h.cfg.Version[:min(len(h.cfg.Version), wire.MaxVersionBytes)]),
 		Starved:    c.dialled() && h.dialer.starved(now, c.dial),
 	})
 }
@@ -112,6 +115,7 @@ func (h *handshake) onHello(now time.Time, c *conn, m *wire.Hello) (answered boo
 		return false
 	}
 	c.OtherKeys = c.OtherKeys || (m.Keys != h.cfg.Keys && m.Keys != chain.Hash{})
+	c.version = wire.Printable(m.Version)
 	c.EarlierKeys = slices.Contains(h.cfg.EarlierKeys, m.Keys)
 	if !c.OtherKeys {
 		h.judge.suspects.Clear(c.ID)

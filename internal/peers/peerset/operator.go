@@ -64,6 +64,8 @@ func (s *Set) Status() Status {
 		Observed:     s.own.ip,
 		ClockOffset:  s.own.clockOffset(),
 		Searching:    s.search.urgent,
+		DistrustsUDP: s.transports.distrustsUDP(now),
+		MovedToTCP:   s.table.count(func(c *conn) bool { return c.move.moved }),
 		LastFailure:  s.dialer.lastFailure,
 		LastDrop:     s.judge.lastDrop,
 	}
@@ -77,8 +79,15 @@ func (s *Set) Status() Status {
 		if c.Slowed != "" {
 			reasons = append(reasons, "has been slowed: "+c.Slowed)
 		}
+		if c.move.moved {
+			reasons = append(reasons, "moved here, as UDP delivered badly")
+		}
+		var head uint64
+		if s.cfg.Holds != nil {
+			head = s.cfg.Holds(c.Peer)
+		}
 		status.Peers = append(status.Peers, PeerStatus{
-			ID: c.ID, Remote: c.Remote, Outbound: c.Outbound, TCP: c.TCP, RTT: c.RTT,
+			ID: c.ID, Remote: c.Remote, Outbound: c.Outbound, TCP: c.TCP, Direct: c.Direct, RTT: c.RTT, Version: c.version, Head: head,
 			Slot:        s.table.slotName(c),
 			Group:       s.cfg.Groups.Name(c.Remote.Addr()),
 			Age:         now.Sub(c.since),

@@ -44,6 +44,10 @@ func (r clockReading) ahead(now time.Time) time.Duration { return now.Sub(r.thei
 
 func (o *ownAddress) observe(now time.Time, c *conn, m *wire.Hello) {
 	c.observation, c.clock = observation{m.Observed.Addr()}, readClock(now, c, m)
+	// A listener behind a balancer that rewrites sources sees only the balancer.
+	if !addrbook.Plausible(wire.Address{At: m.Observed}, c.Remote.Addr()) {
+		c.observation = observation{}
+	}
 	if !o.ip.IsValid() {
 		o.ip, o.rival = c.observation.ip, c.observation.ip
 	}

@@ -45,20 +45,24 @@ type rig struct {
 // remote is another node, which answers whatever it is asked after its rtt.
 type remote struct {
 	wire.Address
-	rtt       time.Duration
-	silent    bool
-	busy      bool // it refuses handshakes
-	full      bool
-	hidden    bool
-	retryAt   time.Time // that it names when it is full
-	tcp       bool
-	dialsBack bool  // otherwise it says that it has failed to
-	arrived   int64 // bytes of its answers
-	weight    uint64
-	knows     []*remote // a sample is its answer to GetAddresses
-	hints     []*remote // the same for near ones
-	friends   []*remote // it introduces one of them whenever it is asked
-	sees      netip.AddrPort
+	rtt         time.Duration
+	silent      bool
+	busy        bool // it refuses handshakes
+	full        bool
+	fullOverUDP bool
+	hidden      bool
+	retryAt     time.Time // that it names when it is full
+	tcp         bool      // it has no UDP
+	onlyUDP     bool
+	tcpQueue    time.Duration // that a probe meets
+	probes      int
+	dialsBack   bool  // otherwise it says that it has failed to
+	arrived     int64 // bytes of its answers
+	weight      uint64
+	knows       []*remote // a sample is its answer to GetAddresses
+	hints       []*remote // the same for near ones
+	friends     []*remote // it introduces one of them whenever it is asked
+	sees        netip.AddrPort
 
 	peer  *machine.Peer
 	heard []wire.Message
@@ -138,7 +142,7 @@ func (r *rig) connect(x *remote, outbound bool) *machine.Peer {
 }
 
 func (r *rig) attach(x *remote, p *machine.Peer) *machine.Peer {
-	p.ID, p.Remote, p.TCP = x.ID, x.At, x.tcp
+	p.ID, p.Remote, p.TCP = x.ID, x.At, p.TCP || x.tcp
 	x.peer, r.byPeer[p] = p, x
 	r.Connected(p)
 	return p
@@ -179,12 +183,23 @@ func (r *rig) After(d time.Duration, f func()) machine.Timer { return r.timers.S
 
 func (r *rig) Dial(to wire.Address, done func(*machine.Peer, error)) {
 	r.dialled = append(r.dialled, to)
-	r.reachOut(to, false, done)
+	r.reachOut(to, machine.Peer{Outbound: true}, done)
+}
+
+func (r *rig) DialTCP(to wire.Address, done func(*machine.Peer, error)) {
+	r.dialled = append(r.dialled, to)
+	r.reachOut(to, machine.Peer{Outbound: true, TCP: true}, done)
+}
+
+func (r *rig) Probe(p *machine.Peer, done func(bool)) {
+	x := r.byPeer[p]
+	x.probes++
+	r.After(x.rtt+x.tcpQueue, func() { done(!x.silent && !x.tcp && !x.onlyUDP) })
 }
 
 func (r *rig) Punch(to wire.Address, _ *machine.Peer, done func(*machine.Peer, error)) {
 	r.punched = append(r.punched, to)
-	r.reachOut(to, true, done)
+	r.reachOut(to, machine.Peer{Outbound: true, Punched: true}, done)
 }
 
 // ExpectPunch has the remote punch, if there is one.
@@ -229,7 +244,7 @@ func (r *rig) dialBack(x *remote, at netip.AddrPort) bool {
 	return true
 }
 
-func (r *rig) reachOut(to wire.Address, punched bool, done func(*machine.Peer, error)) {
+func (r *rig) reachOut(to wire.Address, p machine.Peer, done func(*machine.Peer, error)) {
 	i := slices.IndexFunc(r.remotes, func(x *remote) bool { return x.Address == to })
 	if i < 0 || r.remotes[i].silent {
 		r.After(5*time.Second, func() { done(nil, errors.New("no answer")) })
@@ -242,7 +257,7 @@ func (r *rig) reachOut(to wire.Address, punched bool, done func(*machine.Peer, e
 		} else if x.busy {
 			done(nil, errors.New("too many handshakes"))
 		} else {
-			done(r.attach(x, &machine.Peer{Outbound: true, Punched: punched}), nil)
+			done(r.attach(x, &p), nil)
 		}
 	})
 }
@@ -274,7 +289,7 @@ func (r *rig) answer(x *remote, m wire.Message) wire.Message {
 		if !x.peer.Outbound {
 			return &wire.Pong{Echo: m.Nonce, ListenPort: x.port()}
 		}
-		if x.full && m.Purpose != wire.ForVisit {
+		if (x.full || (x.fullOverUDP && !x.peer.TCP)) && m.Purpose != wire.ForVisit {
 			goodbye := &wire.Goodbye{Reason: wire.ByeFull}
 			if m.Starved && !x.retryAt.IsZero() {
 				goodbye.RetryMs = uint32(max(x.retryAt.Sub(r.now).Milliseconds(), 1))

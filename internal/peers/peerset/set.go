@@ -28,7 +28,7 @@
 //
 // [discovery] and [bootstraps] fill the address book, and [saver] keeps it. [handshake]
 // takes a connection to its slot, and [keepalive] notices when it is dead.
-// [rulesExchange] spreads the rules record. [Set] only joins all these up, and hands each event to its owner.
+// [transports] has the [mover] take peers between QUIC and TCP. [rulesExchange] spreads the rules record. [Set] only joins all these up, and hands each event to its owner.
 package peerset
 
 import (
@@ -61,6 +61,8 @@ type Set struct {
 	inbound    *inboundSlots
 	handshake  *handshake
 	keepalive  *keepalive
+	mover      *mover
+	transports *transports
 	saver      *saver
 	rules      *rulesExchange
 
@@ -92,6 +94,8 @@ func New(env machine.Env, cfg Config) *Set {
 	s.rules = &rulesExchange{base: b, table: s.table, judge: s.judge}
 	s.handshake = &handshake{base: b, table: s.table, judge: s.judge, dialer: s.dialer, reach: s.reach,
 		inbound: s.inbound, keepalive: s.keepalive, rules: s.rules}
+	s.mover = &mover{base: b, table: s.table, dialer: s.dialer}
+	s.transports = &transports{base: b, table: s.table, judge: s.judge, random: s.random, mover: s.mover}
 	s.saver = &saver{base: b, table: s.table, judge: s.judge, search: s.search}
 
 	s.table.unanswered = func(d *dial) { s.dialer.fail(d, "no hello") }
@@ -135,6 +139,7 @@ func (s *Set) tick() {
 	if paused || s.ticks%2 == 0 {
 		s.keepalive.check(now, paused)
 	}
+	s.transports.tick(now)
 	s.pins.connect(now, s.table, s.dialer)
 	if !s.cfg.Hidden {
 		// Defence: a starved node comes back when it is told to.
@@ -189,7 +194,9 @@ func (s *Set) Connected(p *machine.Peer) {
 // dialled opens a connection that this node has made.
 func (s *Set) dialled(c *conn) {
 	purpose := c.purpose
-	if purpose == wire.ForNear {
+	if purpose == wire.ForNear && c.dial.move != nil {
+		purpose = wire.ForRandom // a listener may have enough that have come for nearness
+	} else if purpose == wire.ForNear {
 		purpose = s.near.statedPurpose(c.dial)
 	}
 	s.handshake.sendHello(s.env.Now(), c, purpose, 0)
@@ -248,6 +255,8 @@ func (s *Set) handle(c *conn, m wire.Message) {
 		s.discovery.onGetAddresses(now, c, m, s.near.hintsFor)
 	case *wire.Addresses:
 		s.onAddresses(now, c, m)
+	case *wire.TryTCP:
+		s.transports.onTryTCP(now, c, m)
 	case *wire.GetIntroduction:
 		s.introducer.onRequest(now, c, m)
 	case *wire.Introduction:
@@ -270,6 +279,11 @@ func (s *Set) handle(c *conn, m wire.Message) {
 // answered decides whether to stay with a node that has answered a dial.
 func (s *Set) answered(now time.Time, c *conn, m *wire.Hello) {
 	s.own.observe(now, c, m)
+	if c.dial.move != nil && (c.purpose != wire.ForPin || s.pins.has(c.ID)) {
+		s.handshake.stay(now, c, m)
+		s.mover.arrive(now, c)
+		return
+	}
 	s.bootstraps.answered(c)
 	if s.claimSlot(now, c, m) || s.trials.claim(now, c, m) || s.bootstraps.claim(now, c, m) {
 		s.handshake.stay(now, c, m)
@@ -335,6 +349,7 @@ func (s *Set) Disconnected(p *machine.Peer) {
 	s.search.left(c)
 	s.table.remove(c)
 	s.judge.close(c)
+	s.mover.advance(s.env.Now())
 }
 
 // Served implements machine.Judge.

@@ -25,8 +25,11 @@ type Status struct {
 	Observed     netip.Addr    // this node's address as its outbound peers see it
 	ClockOffset  time.Duration // local clock minus the median of peers' clocks
 	Searching    bool          // the tip is stale, and better peers are being sought
-	LastFailure  string        // why the latest dial or hello failed
-	LastDrop     Drop          // the latest peer that was dropped for what it cost
+	// MovedToTCP counts the present peers that it dialled again over TCP, because UDP delivered badly at one end. DistrustsUDP says that a trial has shown that of this end.
+	MovedToTCP   int
+	DistrustsUDP bool
+	LastFailure  string // why the latest dial or hello failed
+	LastDrop     Drop   // the latest peer that was dropped for what it cost
 	// Suspects counts the peers with other sequencer keys that have been muted,
 	// lately or since it last accepted a new block. Those that list
 	// only the first of this node's keys are LateSuspects instead. SuspectsDialled are the Suspects that this node chose.
@@ -53,6 +56,7 @@ type Counters struct {
 
 	Joins, Leaves       uint64
 	Evictions, Refusals uint64
+	Moves               uint64 // connections closed so as to dial over the other transport
 	Introductions       uint64 // of two peers to each other
 	OtherNetwork        uint64 // hellos that named a different genesis
 	Feelers             uint64 // nodes tried because the tip was stale
@@ -67,6 +71,9 @@ type PeerStatus struct {
 	Remote      netip.AddrPort
 	Outbound    bool
 	TCP         bool
+	Direct      bool   // datagrams reach it, and are not tunnelled
+	Version     string // by its own word; empty for release 28fb20fa
+	Head        uint64 // likewise: the highest block that it holds
 	Slot        string // random, near, history, feeler, pinned, punched or inbound
 	Group       string
 	RTT         time.Duration

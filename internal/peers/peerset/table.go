@@ -29,6 +29,7 @@ type conn struct {
 	*machine.Peer
 
 	clock     clockReading // from its hello
+	version   string       // likewise
 	mutedAt   time.Time    // the judge's; see mute
 	mutedTold bool         // to Config.OnMute
 
@@ -62,6 +63,8 @@ type conn struct {
 	guest           bool              // inboundSlots
 	askedLeads      bool              // feelers
 	askedToDialBack time.Time         // reachability
+	move            moveState         // mover
+	transport       transportState    // transports
 }
 
 // connOf is nil unless p is connected.
@@ -92,6 +95,7 @@ type table struct {
 	opening []*conn     // not joined yet, oldest first
 	peers   []*conn     // joined, oldest first
 	joins   []time.Time // the latest, oldest first
+	moves   []*move     // peers that keep their slots between two connections
 
 	lastJoined []wire.Address // the latest last
 }
@@ -227,8 +231,13 @@ func (t *table) holders(p wire.Purpose) []*conn {
 	return t.that(func(c *conn) bool { return c.holds(p) })
 }
 
-func (t *table) held(p wire.Purpose) int {
-	return t.count(func(c *conn) bool { return c.holds(p) })
+func (t *table) held(p wire.Purpose) (n int) {
+	for _, m := range t.moves {
+		if m.from.purpose == p {
+			n++
+		}
+	}
+	return n + t.count(func(c *conn) bool { return c.holds(p) })
 }
 
 // unpunched counts the peers that may be in the book.

@@ -1,0 +1,107 @@
+package peerset
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+// A connection over TCP is first tried over QUIC after firstMoveWait. Each
+// try that fails, and each move to TCP, doubles that peer's wait.
+const (
+	firstMoveWait = 15 * time.Second
+	maxMoveWait   = 10 * time.Minute
+)
+
+// mover takes a peer that this node has dialled over to the other transport. There is one connection to
+// a node at a time, so it must close before it dials. It closes only once the other transport has
+// answered, and dials the former way again if that fails. The peer keeps its slot, its age and its score.
+type mover struct {
+	*base
+	table  *table
+	dialer *dialer
+}
+
+// moveState is what a peer takes from one connection to the next.
+type moveState struct {
+	probing    bool
+	wait       time.Duration
+	dueAt      time.Time // no move is begun before it
+	moved      bool      // it is on TCP because UDP delivered badly
+	returnedAt time.Time // when it came back to QUIC, or zero
+}
+
+func (m *moveState) postpone(now time.Time) {
+	m.wait = min(2*max(m.wait, firstMoveWait), maxMoveWait)
+	m.dueAt = now.Add(m.wait)
+}
+
+// move is a peer between two connections.
+type move struct {
+	from  *conn
+	dials int // the first is the other way, and the second the former way
+}
+
+// movable leaves out the slots that are held only for a while.
+func (c *conn) movable() bool {
+	return c.holds(wire.ForRandom) || c.holds(wire.ForNear) || c.holds(wire.ForPin)
+}
+
+// begin moves c if the other transport answers within the round trip and patience. If not, it calls declined, unless that is nil.
+func (m *mover) begin(c *conn, patience time.Duration, declined func()) {
+	began := m.env.Now()
+	c.move.probing = true
+	m.env.Probe(c.Peer, func(answered bool) {
+		now := m.env.Now()
+		c.move.probing = false
+		if answered && now.Sub(began) <= c.RTT+patience && c.phase == joined && m.running {
+			m.counters.Moves++
+			m.table.moves = append(m.table.moves, &move{from: c})
+			m.table.drop(c, wire.ByeDone)
+			return
+		}
+		c.move.postpone(now)
+		if declined != nil {
+			declined()
+		}
+	})
+}
+
+// advance dials the peers whose connections or dials have ended, and forgets those that are back or lost.
+func (m *mover) advance(now time.Time) {
+	m.table.moves = slices.DeleteFunc(m.table.moves, func(mv *move) bool {
+		if c := m.table.byID[mv.from.ID]; c != nil {
+			return c.phase == joined // it has dialled this node
+		}
+		if m.dialer.dialTo(mv.from.ID) != nil {
+			return false
+		}
+		old := mv.from.dial
+		mv.dials++
+		return mv.dials > 2 || !m.dialer.start(now, &dial{to: old.to, purpose: mv.from.purpose, affine: old.affine, drawn: old.drawn,
+			configured: old.configured, name: old.name, move: mv, tcp: mv.from.TCP == (mv.dials == 2)})
+	})
+}
+
+// arrive gives a new connection, which has just joined, the place of the old one.
+func (m *mover) arrive(now time.Time, c *conn) {
+	old := c.dial.move.from
+	m.table.moves, c.dial.move = without(m.table.moves, c.dial.move), nil
+	// Defence: a peer that is moved to the other transport keeps its age and score.
+	c.since, c.record = old.since, old.record
+	slices.SortStableFunc(m.table.peers, func(a, b *conn) int { return a.since.Compare(b.since) })
+	c.move = old.move
+	if c.TCP {
+		c.transport.counted = int64(c.record.Total())
+	}
+	if old.TCP && !c.TCP {
+		c.move.moved, c.move.returnedAt = false, now
+		return
+	}
+	if !old.TCP && now.Sub(old.move.returnedAt) > maxMoveWait {
+		c.move.wait = 0
+	}
+	c.move.moved = c.TCP && (c.move.moved || !old.TCP)
+	c.move.postpone(now)
+}

@@ -1,0 +1,276 @@
+package peerset
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/wire"
+)
+
+const (
+	// A node is behind while it lacks the data of so much of the chain. Its intake is measured for intakeWindow before a trial.
+	behindAfter  = 3 * time.Second
+	intakeWindow = 8 * time.Second
+	// A path is strained at a loss or a queue that an idle link does not have. Chance seldom takes heavyLoss.
+	strainedLoss  = 0.03
+	strainedQueue = 10 * time.Millisecond
+	heavyLoss     = 0.1
+	// A trial moves trialPeers to TCP. It succeeds once the node takes in trialGain times what it did, over at least
+	// leastTrial. The gap to the next grows with each that fails, so a node that cannot be helped makes about ten a day.
+	trialPeers    = 3
+	trialGain     = 1.5
+	leastTrial    = 4 * time.Second
+	longestTrial  = 15 * time.Second
+	firstTrialGap = 30 * time.Second
+	maxTrialGap   = 2 * time.Hour
+	// UDP is trusted again distrustTime after a peer was last moved off it.
+	distrustTime = 3 * maxMoveWait
+	// returnGap is the least between two returns to QUIC, so that one that goes badly stops the rest.
+	returnGap = 5 * time.Second
+	// A peer that has returned goes back to TCP if it stalls for deadTicks within watchTime, as behind a firewall that lets only handshakes through.
+	deadTicks = 3
+	watchTime = time.Minute
+	// scarcityMemory is how long a full listener shows that a slot may not be won again.
+	scarcityMemory = 10 * time.Minute
+)
+
+// transports judges each connection's transport again. See journal/judging-transports.md.
+//
+// A node that is behind while its suppliers' datagrams are lost or queued moves a few peers to TCP. If it then takes in much more, it
+// distrusts UDP, and moves each peer whose own datagrams fare badly. Peers on TCP go back to QUIC one by one, whenever that answers.
+//
+// Only a node that is behind begins a trial, and only verified bytes win one. Even then a peer can get no other moved, and a move costs a handshake.
+type transports struct {
+	*base
+	table  *table
+	judge  *judge
+	random *randomSlots
+	mover  *mover
+
+	intake   intake
+	behindAt time.Time // when it last was
+
+	trying   int     // peers in the trial under way
+	before   float64 // bytes a second that came before the last trial
+	trialAt  time.Time
+	trialGap time.Duration
+
+	distrustUntil time.Time
+	returnAt      time.Time
+	returnPause   time.Duration // after a peer that had returned has gone back to TCP
+	bounced       bool          // one has, since the last return
+}
+
+// intake is what has come since a time, which is zero while nothing is being counted.
+type intake struct {
+	since             time.Time
+	overUDP           float64 // bytes from suppliers, useful or not
+	overTCP           float64 // verified bytes
+	samples, strained int     // of suppliers over UDP, at each tick
+}
+
+func (in *intake) rate(now time.Time) float64 {
+	return (in.overUDP + in.overTCP) / max(now.Sub(in.since), leastTrial).Seconds()
+}
+
+// transportState is what has been seen of one connection.
+type transportState struct {
+	counted int64 // bytes, as in intake
+	stalled int   // ticks in a row
+}
+
+func (c *conn) strained() bool { return c.Loss > strainedLoss || c.Queue > strainedQueue || c.Stalled }
+
+func (t *transports) tick(now time.Time) {
+	t.mover.advance(now)
+	behind := t.cfg.Lacking != nil && t.cfg.Lacking(behindAfter)
+	if behind {
+		if now.Sub(t.behindAt) > maxMoveWait {
+			t.trialAt, t.trialGap = time.Time{}, 0
+		}
+		t.behindAt = now
+	}
+	if !behind && t.trying == 0 {
+		t.intake = intake{}
+	} else if t.count(now); t.trying > 0 {
+		t.judgeTrial(now)
+	} else if now.Sub(t.intake.since) >= intakeWindow {
+		t.judgeIntake(now)
+	}
+	t.leaveBadPath(now, behind)
+	t.returnOne(now)
+}
+
+func (t *transports) distrustsUDP(now time.Time) bool { return now.Before(t.distrustUntil) }
+
+// count brings the intake up to date. Peers that supply nothing are heard only if none does.
+func (t *transports) count(now time.Time) {
+	in, anyone := &t.intake, t.judge.suppliers(now) == 0
+	for _, c := range t.table.peers {
+		before := c.transport.counted
+		if c.TCP {
+			c.transport.counted = int64(c.record.Total())
+			// Defence: only verified bytes win a trial of TCP.
+			in.overTCP += float64(c.transport.counted - before)
+			continue
+		}
+		c.transport.counted = t.env.Arrived(c.Peer, wire.Live) + t.env.Arrived(c.Peer, wire.Bulk)
+		if anyone || t.judge.servedLately(now, c) {
+			in.overUDP += float64(c.transport.counted - before)
+			if in.samples++; c.strained() {
+				in.strained++
+			}
+		}
+	}
+	if in.since.IsZero() {
+		*in = intake{since: now}
+	}
+}
+
+// judgeIntake follows each intakeWindow in which the node was behind.
+func (t *transports) judgeIntake(now time.Time) {
+	in := t.intake
+	t.intake = intake{since: now}
+	if t.distrustsUDP(now) && in.rate(now) <= t.before { // TCP is no better any more
+		t.distrustUntil, t.returnAt, t.returnPause = now, now, 0
+	}
+	if t.distrustsUDP(now) || now.Before(t.trialAt) || in.strained == 0 || 3*in.strained < in.samples {
+		return
+	}
+	candidates := t.table.that(func(c *conn) bool { return !c.TCP && t.mayMove(now, c) })
+	t.shuffle(candidates)
+	slices.SortStableFunc(candidates, func(a, b *conn) int { return cmp.Compare(t.promise(now, b), t.promise(now, a)) })
+	t.before, t.trying = in.rate(now), min(len(candidates), trialPeers)
+	if t.trying > 0 {
+		t.postponeTrials(now)
+	}
+	trialAt := t.trialAt
+	for _, c := range candidates[:t.trying] {
+		t.toTCP(now, c, func() {
+			if t.trialAt == trialAt && t.trying > 0 {
+				t.trying--
+			}
+		})
+	}
+}
+
+// promise is higher for a peer that is likelier to deliver, and then for one that this node has chosen.
+func (t *transports) promise(now time.Time, c *conn) (rank int) {
+	if t.judge.servedLately(now, c) || t.pins.has(c.ID) {
+		rank += 2
+	}
+	if c.dialled() || t.pins.has(c.ID) {
+		rank++
+	}
+	return rank
+}
+
+func (t *transports) postponeTrials(now time.Time) {
+	t.trialGap = min(max(2*t.trialGap, firstTrialGap), maxTrialGap)
+	t.trialAt = now.Add(t.trialGap)
+}
+
+func (t *transports) judgeTrial(now time.Time) {
+	in := t.intake
+	elapsed := max(now.Sub(in.since), leastTrial)
+	switch {
+	case in.rate(now) > trialGain*t.before && in.overTCP > (trialGain-1)*t.before*elapsed.Seconds():
+		t.log("UDP delivers badly here, and TCP well: moving peers to TCP")
+		t.distrustUntil, t.trialAt, t.trialGap = now.Add(distrustTime), time.Time{}, 0
+	case elapsed >= longestTrial:
+		t.postponeTrials(now)
+		t.postponeTrials(now)
+	default:
+		return
+	}
+	t.trying, t.intake = 0, intake{}
+}
+
+// mayMove reports whether c can be moved, or asked to move, and is due.
+func (t *transports) mayMove(now time.Time, c *conn) bool {
+	switch {
+	case c.Punched || c.Muted || c.move.probing || now.Before(c.move.dueAt):
+		return false
+	case !c.dialled():
+		return !c.TCP && !c.guest
+	case !c.movable():
+		return false
+	case t.pins.has(c.ID):
+		return true
+	}
+	scarce := now.Sub(t.random.crowdedOutAt) < scarcityMemory || t.table.churning(now)
+	// Defence: where slots are fought over, a supplier is not moved to another transport.
+	return !c.dial.reserved && !(scarce && t.judge.amongBestSuppliers(c))
+}
+
+// toTCP moves c, or asks it to move. A probe that waits in the same queue as the datagrams shows that the link is full, whatever crosses it.
+func (t *transports) toTCP(now time.Time, c *conn, declined func()) {
+	patience := helloTimeout
+	if c.Queue > 2*strainedQueue {
+		patience = c.Queue / 2
+	}
+	if c.dialled() {
+		t.mover.begin(c, patience, declined)
+		return
+	}
+	c.move.postpone(now)
+	t.env.Send(c.Peer, &wire.TryTCP{PatienceMs: uint32(patience.Milliseconds())})
+}
+
+// onTryTCP takes the word of a listener, which can move only its own connection by it.
+func (t *transports) onTryTCP(now time.Time, c *conn, m *wire.TryTCP) {
+	if c.phase == joined && c.movable() && !c.TCP && !c.move.probing && !now.Before(c.move.dueAt) {
+		t.mover.begin(c, time.Duration(m.PatienceMs)*time.Millisecond, nil)
+	}
+}
+
+// leaveBadPath moves at most one peer, which has shown by its own datagrams that it should be.
+func (t *transports) leaveBadPath(now time.Time, behind bool) {
+	var bad []*conn
+	distrusts := t.distrustsUDP(now)
+	for _, c := range t.table.peers {
+		if c.transport.stalled++; !c.Stalled {
+			c.transport.stalled = 0
+		}
+		dead := c.transport.stalled >= deadTicks && now.Sub(c.move.returnedAt) < watchTime
+		// Defence: a peer is moved to TCP only for what its own datagrams show.
+		lossy := distrusts && (c.Loss > heavyLoss || (behind && c.strained()))
+		if !c.TCP && (dead || lossy) && t.mayMove(now, c) {
+			bad = append(bad, c)
+		}
+	}
+	if len(bad) == 0 || len(t.table.moves) >= trialPeers {
+		return
+	}
+	c := t.pick(bad)
+	if distrusts {
+		t.distrustUntil = now.Add(distrustTime)
+	}
+	if !c.move.returnedAt.IsZero() && !t.bounced {
+		t.bounced, t.returnPause = true, min(2*max(t.returnPause, firstMoveWait), maxMoveWait)
+		t.returnAt = now.Add(t.returnPause)
+	}
+	t.toTCP(now, c, nil)
+}
+
+// returnOne tries QUIC for the peer on TCP that has been due for longest.
+func (t *transports) returnOne(now time.Time) {
+	if t.trying > 0 || now.Before(t.returnAt) || len(t.table.moves) > 0 {
+		return
+	}
+	var first *conn
+	for _, c := range t.table.peers {
+		if c.TCP && now.Sub(c.since) >= firstMoveWait && (first == nil || c.move.dueAt.Before(first.move.dueAt)) && t.mayMove(now, c) {
+			first = c
+		}
+	}
+	if first == nil {
+		return
+	}
+	if !t.bounced {
+		t.returnPause /= 4
+	}
+	t.bounced, t.returnAt = false, now.Add(max(t.returnPause/4, returnGap))
+	t.mover.begin(first, helloTimeout, nil)
+}
