@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -25,10 +24,6 @@ const (
 	// to resolveEvery. One that works is looked up once in resolveEvery, since nodes move.
 	firstResolveRetry = time.Second
 	resolveEvery      = time.Minute
-	resolveTimeout    = 10 * time.Second
-	// A /dnsaddr record may name further names, and even itself.
-	maxLookups  = 32
-	maxResolved = 64
 )
 
 // contact is a bootstrap or a pinned peer, as the operator wrote it.
@@ -154,7 +149,7 @@ func (n *Node) follow(c contact) {
 func followName(ctx context.Context, resolver seams.Resolver, name ma.Multiaddr, log *slog.Logger, found func([]wire.Address)) {
 	var retry time.Duration // zero while the name works
 	for {
-		addresses, err := resolve(ctx, resolver, name)
+		addresses, err := p2p.Resolve(ctx, resolver, name)
 		switch {
 		case ctx.Err() != nil:
 			return
@@ -176,38 +171,4 @@ func followName(ctx context.Context, resolver seams.Resolver, name ma.Multiaddr,
 		case <-time.After(cmp.Or(retry, resolveEvery)):
 		}
 	}
-}
-
-// resolve lists the nodes behind a name, sorted. It fails only if it finds none.
-func resolve(ctx context.Context, resolver seams.Resolver, name ma.Multiaddr) (addresses []wire.Address, err error) {
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	dns, err := madns.NewResolver(madns.WithDefaultResolver(resolver))
-	if err != nil {
-		return nil, err
-	}
-	failure := errors.New("it lists no address of a node")
-	lookups := 0
-	for queue := []ma.Multiaddr{name}; len(queue) > 0 && len(addresses) < maxResolved; queue = queue[1:] {
-		next := queue[0]
-		if !madns.Matches(next) {
-			if a, err := p2p.ParseAddress(ctx, next.String()); err == nil {
-				addresses = append(addresses, a)
-			}
-		} else if lookups < maxLookups {
-			lookups++
-			answers, err := dns.Resolve(ctx, next)
-			if err != nil {
-				failure = err
-			}
-			queue = append(queue, answers...)
-		}
-	}
-	if len(addresses) == 0 {
-		return nil, failure
-	}
-	slices.SortFunc(addresses, func(a, b wire.Address) int {
-		return cmp.Or(a.At.Compare(b.At), bytes.Compare(a.ID[:], b.ID[:]))
-	})
-	return slices.Compact(addresses), nil
 }

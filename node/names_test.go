@@ -117,12 +117,12 @@ func TestADnsaddrIsFollowedPastJunkAndLoops(t *testing.T) {
 		"dnsaddr=/ip4/127.0.0.9/tcp/443/ws"+someID, "dnsaddr=/ip4/127.0.0.3/tcp/7340"+someID, "dnsaddr=/ip4/127.0.0.3/udp/7340/quic-v1"+someID)
 	dns.set("_dnsaddr.eu.test", "dnsaddr=/dns/seed.test/udp/7340/quic-v1"+someID)
 	dns.set("seed.test", "127.0.0.2")
-	got, err := resolve(t.Context(), dns, ma.StringCast("/dnsaddr/chain.test"))
+	got, err := p2p.Resolve(t.Context(), dns, ma.StringCast("/dnsaddr/chain.test"))
 	want := []wire.Address{
 		{ID: wire.PeerID{1}, At: netip.MustParseAddrPort("127.0.0.2:7340")},
 		{ID: wire.PeerID{1}, At: netip.MustParseAddrPort("127.0.0.3:7340")},
 	}
-	if !slices.Equal(got, want) || dns.asked() > maxLookups {
+	if !slices.Equal(got, want) || dns.asked() > p2p.MaxLookups {
 		t.Errorf("%v, %v after %d lookups", got, err, dns.asked())
 	}
 }

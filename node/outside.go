@@ -180,7 +180,7 @@ func (n *Node) sample() (s monitor.Sample, err error) {
 		return nil
 	})
 	s.At = time.Now()
-	s.Traffic = n.network.Traffic()
+	s.Traffic, s.UDP = n.network.Traffic(), n.network.UDP()
 	s.Addresses = n.Addresses()
 	s.Shortage = n.memory.shortage()
 	s.Disk = monitor.MeasureDisk(seams.Of(&n.cfg).FS, n.cfg.DataDir, BlocksDir, StateDir)

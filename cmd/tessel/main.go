@@ -33,6 +33,8 @@ type commands struct {
 	Keygen  keygenCommand  `cmd:"" group:"Launch a network" help:"Make a signing key."`
 	Genesis genesisCommand `cmd:"" group:"Launch a network" help:"Write the genesis file of a new chain, or of one that moves here."`
 
+	Crawl crawlCommand `cmd:"" group:"Look at a network" help:"Count its nodes, with their versions, rules and heights."`
+
 	Rules rulesCommand `cmd:"" group:"Change a network's keys" help:"Make, sign, publish or show a rules record."`
 
 	Snapshot snapshotCommand `cmd:"" group:"Move a state in or out" help:"Build a state file from keys and values, or save a node's state as one."`

@@ -192,8 +192,32 @@
   never: 'dl.unanswered >= deadStreak'
   test: TestADeadBookKeepsFewDialsInFlight
 - name: 'Nothing outside `--allow-net` is dialled'
-  always: 'len(c.AllowNets) == 0'
+  always: 'len(allowed) == 0'
   test: TestNothingOutsideTheAllowedNetsIsDialled
+- name: A peer that is moved to the other transport keeps its age and score
+  old: 'c.since, c.record = old.since, old.record'
+  test: TestPeersMoveToTCPWhileUDPIsPolicedAndComeBackAfterwards
+- name: A peer is moved to TCP only for what its own datagrams show
+  always: 'c.Loss > heavyLoss'
+  test: TestAPeerThatFeignsLossGetsNoOtherMoved
+- name: Where slots are fought over, a supplier is not moved to another transport
+  never: 'scarce && t.judge.amongBestSuppliers(c)'
+  test: TestASupplierIsNotRiskedWhereListenersAreFull
+- name: A crawl ends at its timeout
+  never: 'c.env.Now().Sub(c.began) >= c.cfg.Timeout'
+  test: TestACrawlFindsEveryNodeThatCanBeDialledAndNoOther
+- name: A crawler dials no private or forbidden address on a stranger's word
+  always: 'addrbook.MayDial(a, c.cfg.AllowNets) && addrbook.Plausible(a, from)'
+  test: TestACrawlDialsNothingOutsideTheAllowedNets
+- name: Naming a node at wrong addresses does not keep a crawler from it
+  never: 'len(s.named[a.ID]) == maxNamings'
+  test: TestLiarsCostACrawlLittleAndHideNobody
+- name: A host that invents addresses gets few of them dialled by a crawler
+  old: 's.deadEnds++'
+  test: TestLiarsCostACrawlLittleAndHideNobody
+- name: A host that invents identities gets few of them counted by a crawler
+  always: 'f.atHost[reputation.Host(a.At.Addr())] < maxNodesAtHost'
+  test: TestOneHostIsCountedForOnlySoManyNodes
 - name: Hints cannot win most near slots
   old: 'n.probeDrawn(now)'
   test: TestHintsCannotWinMostNearSlots

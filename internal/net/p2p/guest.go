@@ -1,8 +1,14 @@
 package p2p
 
 import (
+	"bufio"
 	"errors"
 	"io"
+	"strings"
+
+	"github.com/libp2p/go-libp2p/p2p/protocol/identify"
+	"github.com/libp2p/go-libp2p/p2p/protocol/identify/pb"
+	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
@@ -51,3 +57,18 @@ func (s meteredStream) Write(b []byte) (int, error) {
 	s.meter.sent[otherKind].bytes.Add(uint64(n))
 	return n, err
 }
+
+// AskVersion asks libp2p's identify which build a peer is, as release 28fb20fa says that nowhere
+// else. It is for use within a turn, and calls done in a later one, with nothing if it has failed.
+func (n *Network) AskVersion(p *machine.Peer, done func(version string)) {
+	n.routines.Go(func() {
+		var answer pb.Identify
+		if s, err := n.OpenStream(p, identify.ID); err == nil {
+			_ = protodelim.UnmarshalOptions{MaxSize: maxIdentifyBytes}.UnmarshalFrom(bufio.NewReader(s), &answer)
+			s.Reset()
+		}
+		n.Call(func() { done(strings.TrimPrefix(answer.GetAgentVersion(), agentPrefix)) })
+	})
+}
+
+const maxIdentifyBytes = 8 << 10

@@ -29,6 +29,9 @@ import (
 // protocolFamily is what identify calls the protocol version.
 const protocolFamily = "tessel/2"
 
+// agentPrefix comes before the name of the build in identify.
+const agentPrefix = "tessel/"
+
 // openHost makes the libp2p host and takes the port. Even after an error, closeHost
 // must be called.
 //
@@ -51,7 +54,7 @@ func (n *Network) openHost() error {
 	}
 	n.host, err = basichost.NewHost(connections, &basichost.HostOpts{
 		EventBus:        bus,
-		UserAgent:       "tessel/" + version.String(),
+		UserAgent:       agentPrefix + version.String(),
 		ProtocolVersion: protocolFamily,
 		EnablePing:      true,
 		AddrsFactory:    n.announced,

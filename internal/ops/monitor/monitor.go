@@ -47,6 +47,7 @@ type Sample struct {
 	Serve      serve.Counters
 	Relay      relay.Status
 	Traffic    p2p.Traffic
+	UDP        p2p.UDPState
 	Supplanted p2p.Supplanted
 	Addresses  []string
 	Disk       Disk

@@ -141,3 +141,14 @@ func Plausible(a wire.Address, other netip.Addr) bool {
 	}
 	return true
 }
+
+// MayDial reports whether an address is that of a single host, within the allowed networks if there are any.
+func MayDial(a wire.Address, allowed []netip.Prefix) bool {
+	ip := a.At.Addr()
+	if a.At.Port() == 0 || !(ip.IsGlobalUnicast() || ip.IsLoopback()) {
+		return false
+	}
+	// Defence: nothing outside `--allow-net` is dialled.
+	return len(allowed) == 0 ||
+		slices.ContainsFunc(allowed, func(p netip.Prefix) bool { return p.Contains(ip) })
+}

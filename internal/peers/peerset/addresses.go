@@ -5,19 +5,13 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/tessel-network/tessel/internal/peers/addrbook"
 	"github.com/tessel-network/tessel/wire"
 )
 
 // allowed reports whether an address may ever be dialled.
 func (c *Config) allowed(a wire.Address) bool {
-	ip := a.At.Addr()
-	unicast := ip.IsGlobalUnicast() || ip.IsLoopback()
-	if a.ID == c.Self || a.At.Port() == 0 || !unicast {
-		return false
-	}
-	// Defence: nothing outside `--allow-net` is dialled.
-	return len(c.AllowNets) == 0 ||
-		slices.ContainsFunc(c.AllowNets, func(p netip.Prefix) bool { return p.Contains(ip) })
+	return a.ID != c.Self && addrbook.MayDial(a, c.AllowNets)
 }
 
 func (c *Config) onlyAllowed(addresses []wire.Address) []wire.Address {

@@ -1,6 +1,7 @@
 package peerset
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ type activity struct {
 	pinged    time.Time
 	measureAt time.Time
 	trips     [8]time.Duration // the latest round trips
+	leastRTT  time.Duration    // ever, as a lasting queue raises all of those
 
 	// Of Peer.BulkSent: all, and what had left the node, when the nonce was made; and what
 	// an echo has shown the peer to have taken.
@@ -68,6 +70,7 @@ func (k *keepalive) echoed(now time.Time, c *conn, echo uint64) bool {
 			c.RTT = min(c.RTT, trip)
 		}
 	}
+	p.leastRTT = min(cmp.Or(p.leastRTT, c.RTT), c.RTT)
 	return true
 }
 

@@ -48,14 +48,14 @@ func (c *conn) movable() bool {
 	return c.holds(wire.ForRandom) || c.holds(wire.ForNear) || c.holds(wire.ForPin)
 }
 
-// begin moves c if the other transport answers within the round trip and patience. If not, it calls declined, unless that is nil.
+// begin moves c if the other transport answers within the least round trip and patience. If not, it calls declined, unless that is nil.
 func (m *mover) begin(c *conn, patience time.Duration, declined func()) {
 	began := m.env.Now()
 	c.move.probing = true
 	m.env.Probe(c.Peer, func(answered bool) {
 		now := m.env.Now()
 		c.move.probing = false
-		if answered && now.Sub(began) <= c.RTT+patience && c.phase == joined && m.running {
+		if answered && now.Sub(began) <= c.activity.leastRTT+patience && c.phase == joined && m.running {
 			m.counters.Moves++
 			m.table.moves = append(m.table.moves, &move{from: c})
 			m.table.drop(c, wire.ByeDone)

@@ -111,7 +111,6 @@ func (t *transports) count(now time.Time) {
 		before := c.transport.counted
 		if c.TCP {
 			c.transport.counted = int64(c.record.Total())
-			// Defence: only verified bytes win a trial of TCP.
 			in.overTCP += float64(c.transport.counted - before)
 			continue
 		}
@@ -206,9 +205,9 @@ func (t *transports) mayMove(now time.Time, c *conn) bool {
 
 // toTCP moves c, or asks it to move. A probe that waits in the same queue as the datagrams shows that the link is full, whatever crosses it.
 func (t *transports) toTCP(now time.Time, c *conn, declined func()) {
-	patience := helloTimeout
-	if c.Queue > 2*strainedQueue {
-		patience = c.Queue / 2
+	patience := max(c.Queue/2, strainedQueue)
+	if c.Stalled || (c.Loss > strainedLoss && c.Queue < 2*strainedQueue) { // no queue explains that
+		patience = helloTimeout
 	}
 	if c.dialled() {
 		t.mover.begin(c, patience, declined)
