@@ -182,12 +182,12 @@ func (m *Introduction) Fields(c *Codec) {
 
 // TryTCP asks the dialler to connect again over TCP, since the listener's UDP delivers badly.
 type TryTCP struct {
-	// PatienceMs is how much longer than their round trip TCP may take to answer. Beyond that it shares the datagrams' queue.
-	PatienceMs uint32
+	// LeadMs, unless zero, is how much sooner than a ping TCP must answer. Otherwise it shares the datagrams' queue, and is of no use.
+	LeadMs uint32
 }
 
 func (*TryTCP) Kind() Kind        { return KindTryTCP }
-func (m *TryTCP) Fields(c *Codec) { Uint(c, 1, &m.PatienceMs) }
+func (m *TryTCP) Fields(c *Codec) { Uint(c, 1, &m.LeadMs) }
 
 // Goodbye says why the sender is closing the connection.
 type Goodbye struct {
@@ -217,10 +217,11 @@ const (
 	ByePrivate
 	ByeStopping
 	ByeOtherKeys
+	ByeMoving
 )
 
 var farewells = [...]string{"no longer needed", "no room", "different genesis", "banned", "silent",
-	"replaced", "too many messages", "only pinned peers are accepted", "shutting down", "different sequencer keys"}
+	"replaced", "too many messages", "only pinned peers are accepted", "shutting down", "different sequencer keys", "dialling again over the other transport"}
 
 func (f Farewell) String() string {
 	if int(f) < len(farewells) {

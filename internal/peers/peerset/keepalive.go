@@ -1,7 +1,6 @@
 package peerset
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -36,7 +35,6 @@ type activity struct {
 	pinged    time.Time
 	measureAt time.Time
 	trips     [8]time.Duration // the latest round trips
-	leastRTT  time.Duration    // ever, as a lasting queue raises all of those
 
 	// Of Peer.BulkSent: all, and what had left the node, when the nonce was made; and what
 	// an echo has shown the peer to have taken.
@@ -70,7 +68,6 @@ func (k *keepalive) echoed(now time.Time, c *conn, echo uint64) bool {
 			c.RTT = min(c.RTT, trip)
 		}
 	}
-	p.leastRTT = min(cmp.Or(p.leastRTT, c.RTT), c.RTT)
 	return true
 }
 

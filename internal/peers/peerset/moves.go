@@ -12,6 +12,11 @@ import (
 const (
 	firstMoveWait = 15 * time.Second
 	maxMoveWait   = 10 * time.Minute
+	// moveTime is enough to close a connection and open the next.
+	moveTime = 3 * time.Second
+	// A queue is empty between blocks, so a probe races a ping a few times.
+	races   = 3
+	raceGap = 700 * time.Millisecond
 )
 
 // mover takes a peer that this node has dialled over to the other transport. There is one connection to
@@ -19,8 +24,9 @@ const (
 // answered, and dials the former way again if that fails. The peer keeps its slot, its age and its score.
 type mover struct {
 	*base
-	table  *table
-	dialer *dialer
+	table     *table
+	dialer    *dialer
+	keepalive *keepalive
 }
 
 // moveState is what a peer takes from one connection to the next.
@@ -48,23 +54,44 @@ func (c *conn) movable() bool {
 	return c.holds(wire.ForRandom) || c.holds(wire.ForNear) || c.holds(wire.ForPin)
 }
 
-// begin moves c if the other transport answers within the least round trip and patience. If not, it calls declined, unless that is nil.
-func (m *mover) begin(c *conn, patience time.Duration, declined func()) {
-	began := m.env.Now()
+// begin moves c if the other transport answers, and does so a lead ahead of a ping unless that is zero. If the two
+// come together they have met the same queue, so the link is full whatever crosses it. It then calls declined, unless that is nil.
+func (m *mover) begin(c *conn, lead time.Duration, declined func()) {
 	c.move.probing = true
-	m.env.Probe(c.Peer, func(answered bool) {
-		now := m.env.Now()
+	m.race(c, lead, races, func(answered, won bool) {
 		c.move.probing = false
-		if answered && now.Sub(began) <= c.activity.leastRTT+patience && c.phase == joined && m.running {
+		if won && c.phase == joined && m.running {
 			m.counters.Moves++
 			m.table.moves = append(m.table.moves, &move{from: c})
-			m.table.drop(c, wire.ByeDone)
+			m.table.drop(c, wire.ByeMoving)
 			return
 		}
-		c.move.postpone(now)
+		if c.move.dueAt = m.env.Now().Add(intakeWindow / 2); !answered {
+			c.move.postpone(m.env.Now())
+		}
 		if declined != nil {
 			declined()
 		}
+	})
+}
+
+func (m *mover) race(c *conn, lead time.Duration, left int, done func(answered, won bool)) {
+	if c.phase != joined {
+		done(false, false)
+		return
+	}
+	if lead > 0 && c.activity.nonce == 0 {
+		m.env.Send(c.Peer, &wire.Ping{Nonce: m.keepalive.newNonce(m.env.Now(), c)})
+	}
+	nonce := c.activity.nonce
+	m.env.Probe(c.Peer, func(answered bool) {
+		m.env.After(lead, func() {
+			if won := answered && (lead == 0 || c.activity.nonce == nonce); won || !answered || left == 1 {
+				done(answered, won)
+				return
+			}
+			m.env.After(raceGap, func() { m.race(c, lead, left-1, done) })
+		})
 	})
 }
 
@@ -104,4 +131,11 @@ func (m *mover) arrive(now time.Time, c *conn) {
 	}
 	c.move.moved = c.TCP && (c.move.moved || !old.TCP)
 	c.move.postpone(now)
+}
+
+// expect hears that a peer is about to dial again. A dial from this end would cross that one, and might win.
+func (m *mover) expect(c *conn) {
+	if a, ok := m.cfg.addressOf(c); ok && !c.dialled() {
+		m.dialer.avoid(a, moveTime)
+	}
 }

@@ -54,7 +54,6 @@ type remote struct {
 	retryAt     time.Time // that it names when it is full
 	tcp         bool      // it has no UDP
 	onlyUDP     bool
-	tcpQueue    time.Duration // that a probe meets
 	probes      int
 	dialsBack   bool  // otherwise it says that it has failed to
 	arrived     int64 // bytes of its answers
@@ -143,6 +142,7 @@ func (r *rig) connect(x *remote, outbound bool) *machine.Peer {
 
 func (r *rig) attach(x *remote, p *machine.Peer) *machine.Peer {
 	p.ID, p.Remote, p.TCP = x.ID, x.At, p.TCP || x.tcp
+	p.Direct = !p.TCP
 	x.peer, r.byPeer[p] = p, x
 	r.Connected(p)
 	return p
@@ -194,7 +194,7 @@ func (r *rig) DialTCP(to wire.Address, done func(*machine.Peer, error)) {
 func (r *rig) Probe(p *machine.Peer, done func(bool)) {
 	x := r.byPeer[p]
 	x.probes++
-	r.After(x.rtt+x.tcpQueue, func() { done(!x.silent && !x.tcp && !x.onlyUDP) })
+	r.After(x.rtt, func() { done(!x.silent && !x.tcp && !x.onlyUDP) })
 }
 
 func (r *rig) Punch(to wire.Address, _ *machine.Peer, done func(*machine.Peer, error)) {

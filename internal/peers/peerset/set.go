@@ -94,7 +94,7 @@ func New(env machine.Env, cfg Config) *Set {
 	s.rules = &rulesExchange{base: b, table: s.table, judge: s.judge}
 	s.handshake = &handshake{base: b, table: s.table, judge: s.judge, dialer: s.dialer, reach: s.reach,
 		inbound: s.inbound, keepalive: s.keepalive, rules: s.rules}
-	s.mover = &mover{base: b, table: s.table, dialer: s.dialer}
+	s.mover = &mover{base: b, table: s.table, dialer: s.dialer, keepalive: s.keepalive}
 	s.transports = &transports{base: b, table: s.table, judge: s.judge, random: s.random, mover: s.mover}
 	s.saver = &saver{base: b, table: s.table, judge: s.judge, search: s.search}
 
@@ -271,6 +271,9 @@ func (s *Set) handle(c *conn, m wire.Message) {
 		}
 		if m.Reason == wire.ByeFull && c.dialled() {
 			s.dialer.crowdedOut(now, c, m)
+		}
+		if m.Reason == wire.ByeMoving {
+			s.mover.expect(c)
 		}
 		s.handshake.onGoodbye(c, m)
 	}

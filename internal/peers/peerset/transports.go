@@ -12,7 +12,8 @@ const (
 	// A node is behind while it lacks the data of so much of the chain. Its intake is measured for intakeWindow before a trial.
 	behindAfter  = 3 * time.Second
 	intakeWindow = 8 * time.Second
-	// A path is strained at a loss or a queue that an idle link does not have. Chance seldom takes heavyLoss.
+	briefRespite = time.Second // does not end the window, since headers are late too
+	// A path is strained at a loss or a queue that an idle link does not have, or if datagrams have to be tunnelled. Chance seldom takes heavyLoss.
 	strainedLoss  = 0.03
 	strainedQueue = 10 * time.Millisecond
 	heavyLoss     = 0.1
@@ -22,7 +23,7 @@ const (
 	trialGain     = 1.5
 	leastTrial    = 4 * time.Second
 	longestTrial  = 15 * time.Second
-	firstTrialGap = 30 * time.Second
+	firstTrialGap = 2 * time.Minute
 	maxTrialGap   = 2 * time.Hour
 	// UDP is trusted again distrustTime after a peer was last moved off it.
 	distrustTime = 3 * maxMoveWait
@@ -48,8 +49,8 @@ type transports struct {
 	random *randomSlots
 	mover  *mover
 
-	intake   intake
-	behindAt time.Time // when it last was
+	intake                intake
+	behindSince, behindAt time.Time // the first and the last time that it has lately been behind
 
 	trying   int     // peers in the trial under way
 	before   float64 // bytes a second that came before the last trial
@@ -80,18 +81,20 @@ type transportState struct {
 	stalled int   // ticks in a row
 }
 
-func (c *conn) strained() bool { return c.Loss > strainedLoss || c.Queue > strainedQueue || c.Stalled }
+func (c *conn) strained() bool {
+	return c.Loss > strainedLoss || c.Queue > strainedQueue || c.Stalled || (c.hasServed() && !c.Direct)
+}
 
 func (t *transports) tick(now time.Time) {
 	t.mover.advance(now)
 	behind := t.cfg.Lacking != nil && t.cfg.Lacking(behindAfter)
 	if behind {
 		if now.Sub(t.behindAt) > maxMoveWait {
-			t.trialAt, t.trialGap = time.Time{}, 0
+			t.behindSince, t.trialAt, t.trialGap = now, time.Time{}, 0
 		}
 		t.behindAt = now
 	}
-	if !behind && t.trying == 0 {
+	if now.Sub(t.behindAt) > briefRespite && t.trying == 0 {
 		t.intake = intake{}
 	} else if t.count(now); t.trying > 0 {
 		t.judgeTrial(now)
@@ -131,6 +134,7 @@ func (t *transports) count(now time.Time) {
 func (t *transports) judgeIntake(now time.Time) {
 	in := t.intake
 	t.intake = intake{since: now}
+	t.cfg.Log.Debug("behind", "bytesPerSecond", int(in.rate(now)), "samples", in.samples, "strained", in.strained)
 	if t.distrustsUDP(now) && in.rate(now) <= t.before { // TCP is no better any more
 		t.distrustUntil, t.returnAt, t.returnPause = now, now, 0
 	}
@@ -141,9 +145,7 @@ func (t *transports) judgeIntake(now time.Time) {
 	t.shuffle(candidates)
 	slices.SortStableFunc(candidates, func(a, b *conn) int { return cmp.Compare(t.promise(now, b), t.promise(now, a)) })
 	t.before, t.trying = in.rate(now), min(len(candidates), trialPeers)
-	if t.trying > 0 {
-		t.postponeTrials(now)
-	}
+	t.trialAt = now.Add(min(now.Sub(t.behindSince)/2, maxMoveWait)) // if all decline, which costs only probes
 	trialAt := t.trialAt
 	for _, c := range candidates[:t.trying] {
 		t.toTCP(now, c, func() {
@@ -165,11 +167,6 @@ func (t *transports) promise(now time.Time, c *conn) (rank int) {
 	return rank
 }
 
-func (t *transports) postponeTrials(now time.Time) {
-	t.trialGap = min(max(2*t.trialGap, firstTrialGap), maxTrialGap)
-	t.trialAt = now.Add(t.trialGap)
-}
-
 func (t *transports) judgeTrial(now time.Time) {
 	in := t.intake
 	elapsed := max(now.Sub(in.since), leastTrial)
@@ -178,8 +175,8 @@ func (t *transports) judgeTrial(now time.Time) {
 		t.log("UDP delivers badly here, and TCP well: moving peers to TCP")
 		t.distrustUntil, t.trialAt, t.trialGap = now.Add(distrustTime), time.Time{}, 0
 	case elapsed >= longestTrial:
-		t.postponeTrials(now)
-		t.postponeTrials(now)
+		t.trialGap = min(max(4*t.trialGap, firstTrialGap), maxTrialGap)
+		t.trialAt = now.Add(t.trialGap)
 	default:
 		return
 	}
@@ -203,24 +200,24 @@ func (t *transports) mayMove(now time.Time, c *conn) bool {
 	return !c.dial.reserved && !(scarce && t.judge.amongBestSuppliers(c))
 }
 
-// toTCP moves c, or asks it to move. A probe that waits in the same queue as the datagrams shows that the link is full, whatever crosses it.
+// toTCP moves c, or asks it to move. Unless it has won a trial, or no queue explains the losses, TCP must first show that it passes the queue.
 func (t *transports) toTCP(now time.Time, c *conn, declined func()) {
-	patience := max(c.Queue/2, strainedQueue)
-	if c.Stalled || (c.Loss > strainedLoss && c.Queue < 2*strainedQueue) { // no queue explains that
-		patience = helloTimeout
+	lead := max(c.Queue/3, strainedQueue/2)
+	if c.Stalled || t.distrustsUDP(now) || (c.Loss > strainedLoss && c.Queue < 2*strainedQueue) {
+		lead = 0
 	}
 	if c.dialled() {
-		t.mover.begin(c, patience, declined)
+		t.mover.begin(c, lead, declined)
 		return
 	}
 	c.move.postpone(now)
-	t.env.Send(c.Peer, &wire.TryTCP{PatienceMs: uint32(patience.Milliseconds())})
+	t.env.Send(c.Peer, &wire.TryTCP{LeadMs: uint32(lead.Milliseconds())})
 }
 
 // onTryTCP takes the word of a listener, which can move only its own connection by it.
 func (t *transports) onTryTCP(now time.Time, c *conn, m *wire.TryTCP) {
 	if c.phase == joined && c.movable() && !c.TCP && !c.move.probing && !now.Before(c.move.dueAt) {
-		t.mover.begin(c, time.Duration(m.PatienceMs)*time.Millisecond, nil)
+		t.mover.begin(c, min(time.Duration(m.LeadMs)*time.Millisecond, time.Second), nil)
 	}
 }
 
@@ -271,5 +268,5 @@ func (t *transports) returnOne(now time.Time) {
 		t.returnPause /= 4
 	}
 	t.bounced, t.returnAt = false, now.Add(max(t.returnPause/4, returnGap))
-	t.mover.begin(first, helloTimeout, nil)
+	t.mover.begin(first, 0, nil)
 }

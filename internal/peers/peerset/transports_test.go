@@ -99,20 +99,16 @@ func TestPeersMoveToTCPWhileUDPIsPolicedAndComeBackAfterwards(t *testing.T) {
 func TestANodeThatIsBehindForAnotherReasonKeepsItsConnections(t *testing.T) {
 	for name, c := range map[string]struct {
 		route
-		tcpQueue time.Duration
-		moves    uint64
+		moves uint64
 	}{
 		"at the tip on a lossy link":    {route: route{udp: 500_000, shared: true, loss: 0.3}},
 		"slow or withholding peers":     {route: route{udp: 10_000, shared: true, behind: true}},
-		"a thin link":                   {route: route{udp: 100_000, shared: true, queue: far, behind: true}, tcpQueue: far},
-		"a policer of every protocol":   {route: route{udp: 100_000, shared: true, loss: 0.3, behind: true}, moves: 3 * 2 * trialPeers},
-		"TCP that delivers nothing new": {route: route{udp: 100_000, loss: 0.3, behind: true}, moves: 3 * 2 * trialPeers},
+		"a thin link":                   {route: route{udp: 100_000, shared: true, queue: far, behind: true}},
+		"a policer of every protocol":   {route: route{udp: 100_000, shared: true, loss: 0.3, behind: true}, moves: 4 * 2 * trialPeers},
+		"TCP that delivers nothing new": {route: route{udp: 100_000, loss: 0.3, behind: true}, moves: 4 * 2 * trialPeers},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, run := onRoute(t, 8, Config{})
-			for _, x := range r.remotes {
-				x.tcpQueue = c.tcpQueue
-			}
 			before := r.joinTimes()
 			run(time.Hour, c.route)
 			if r.counters.Moves != c.moves || r.overTCP() != 0 || !maps.Equal(r.joinTimes(), before) {
@@ -173,7 +169,7 @@ func TestAPeerStaysUnlessTheOtherTransportAnswersAndIsDialledAgainIfItRefuses(t 
 func TestAFlowThatDiesAfterItsReturnGoesBackToTCP(t *testing.T) {
 	r, run := onRoute(t, 1, Config{Hidden: true})
 	x := r.remotes[0]
-	r.Received(x.peer, &wire.TryTCP{PatienceMs: 100})
+	r.Received(x.peer, &wire.TryTCP{})
 	run(time.Second, healthy)
 	if !x.peer.TCP {
 		t.Fatal("the listener's request was not followed")
@@ -218,5 +214,18 @@ func TestAPrivateAddressThatAPublicListenerObservesIsNotTheNodesOwn(t *testing.T
 	r.run(30 * time.Second)
 	if ip := r.Status().Observed; ip.IsValid() || len(r.asked) > 0 || !r.has(balanced) {
 		t.Errorf("it takes itself to be at %v, and has asked for %d dial-backs", ip, len(r.asked))
+	}
+}
+
+func TestAPeerThatIsMovingIsNotDialledMeanwhile(t *testing.T) {
+	r, _ := onRoute(t, 1, Config{})
+	x := r.crowd(1, 1, near)[0]
+	r.call(x, wire.ForRandom)
+	r.Received(x.peer, &wire.Goodbye{Reason: wire.ByeMoving})
+	if r.run(moveTime - tickEvery); slices.Contains(r.dialled, x.Address) {
+		t.Error("it was dialled at once")
+	}
+	if r.run(2 * moveTime); !r.has(x) {
+		t.Error("it was not dialled when it had not come back")
 	}
 }
