@@ -54,6 +54,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [peers.md](peers.md) | Finding peers, and keeping honest ones among Sybils |
 | [scarce-listeners.md](scarce-listeners.md) | When nearly everyone is behind NAT: more slots, and less fighting for them |
 | [hole-punching.md](hole-punching.md) | Joining nodes behind NAT to each other, and what an introducer can gain |
+| [judging-transports.md](judging-transports.md) | When a peer moves between QUIC and TCP, and how a full link is told from a policed one |
+| [crawling.md](crawling.md) | Counting a network without taking a slot, and what liars can make that cost |
 | [handshake-storms.md](handshake-storms.md) | When every node dials one thin publisher |
 | [upkeep.md](upkeep.md) | Dials, statuses and peers on thin uplinks, behind NAT and without UDP |
 | [audit.md](audit.md) | A second check from outside: what it found, and why there is now only one |
