@@ -1,4 +1,4 @@
-package main
+package census
 
 import (
 	"cmp"
@@ -74,7 +74,8 @@ func medianHeight(nodes []crawl.Node) uint64 {
 	return slices.SortedFunc(slices.Values(nodes), func(a, b crawl.Node) int { return cmp.Compare(a.Height, b.Height) })[len(nodes)/2].Height
 }
 
-func printCensus(out io.Writer, c *crawl.Census, each bool) {
+// Print sums up a census that has nodes, and lists them too if each is set.
+func Print(out io.Writer, c *crawl.Census, each bool) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	if each {
 		fmt.Fprintln(table, "NODE\tADDRESS\tVERSION\tRULES\tHEIGHT\tBEHIND")
@@ -86,7 +87,7 @@ func printCensus(out io.Writer, c *crawl.Census, each bool) {
 			if n.At.IsValid() {
 				address = n.At.String()
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\n", shortID(p2p.LibP2PID(n.ID).String()), address, cmp.Or(n.Version, "unknown"), rulesOf(n), height, n.Behind)
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%d\n", p2p.LibP2PID(n.ID), address, cmp.Or(n.Version, "unknown"), rulesOf(n), height, n.Behind)
 		}
 		fmt.Fprintln(table)
 	}
@@ -104,7 +105,8 @@ func printCensus(out io.Writer, c *crawl.Census, each bool) {
 	table.Flush()
 }
 
-func censusJSON(c *crawl.Census) any {
+// JSON is a value that marshals as a census.
+func JSON(c *crawl.Census) any {
 	type named struct {
 		ID      string `json:"id"`
 		Address string `json:"address,omitzero"`

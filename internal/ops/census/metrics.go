@@ -1,4 +1,4 @@
-package main
+package census
 
 import (
 	"context"
@@ -19,8 +19,9 @@ import (
 // rememberedNodes of one crawl start the next, so that it outlasts the bootstraps.
 const rememberedNodes = 16
 
-func (c *crawlCommand) keepCrawling(ctx context.Context, cfg crawl.Config, log *slog.Logger) error {
-	listener, err := net.Listen("tcp", c.Metrics)
+// Serve crawls until ctx ends, with a pause after each crawl, and serves the last result as metrics.
+func (cfg Config) Serve(ctx context.Context, address string, pause time.Duration, log *slog.Logger) error {
+	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return fmt.Errorf("--metrics: %w", err)
 	}
@@ -33,7 +34,7 @@ func (c *crawlCommand) keepCrawling(ctx context.Context, cfg crawl.Config, log *
 	go server.Serve(listener)
 	log.Info("serving metrics", "address", listener.Addr().String())
 	for {
-		census, err := c.crawl(ctx, cfg)
+		census, err := cfg.Take(ctx)
 		if ctx.Err() != nil {
 			return nil
 		} else if err != nil {
@@ -50,7 +51,7 @@ func (c *crawlCommand) keepCrawling(ctx context.Context, cfg crawl.Config, log *
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-time.After(c.Every):
+		case <-time.After(pause):
 		}
 	}
 }
