@@ -12,7 +12,7 @@ import (
 	"github.com/tessel-network/tessel/seal"
 )
 
-const longestRecovery = 3 * time.Minute
+const longestRecovery, returnProfile = 3 * time.Minute, 30 * time.Second
 
 // reorg publishes the plan's losing branch, and then all at once the blocks that beat it.
 func (c *runCommand) reorg() error {
@@ -78,6 +78,7 @@ func (c *runCommand) timeReturn(killed uint64) error {
 	if err := c.startNode(); err != nil {
 		return err
 	}
+	go c.profile("return", int(returnProfile/c.Interval))
 	costs := func() string {
 		return fmt.Sprintf("s=%.2f cpu_s=%.2f %s", time.Since(start).Seconds(), rig.CPU(c.pid).Seconds(), diskuse.Of(c.pid))
 	}
@@ -88,12 +89,14 @@ func (c *runCommand) timeReturn(killed uint64) error {
 			opened = s
 			fmt.Printf("opened %s blocks_lost=%d\n", costs(), killed-s.Head.Height)
 		}
-		if last = s; time.Since(told) > 10*time.Second {
+		tip := c.others.nodes[0].Status().Head.Height
+		if last = s; time.Since(told) > c.Every {
 			told = time.Now()
-			fmt.Printf("  %s behind=%d unsaved=%d\n", costs(), s.Best.Height-s.Head.Height, s.Best.Height-s.Saved.Diffs)
+			behind := func(height uint64) int64 { return int64(tip - height) }
+			fmt.Printf("  %s peers=%d behind: headers=%d saved=%d head=%d\n", costs(), s.Peers.Inbound+s.Peers.Outbound, behind(s.Saved.Headers), behind(s.Saved.Diffs), behind(s.Head.Height))
 		}
 		// A node may be live with a head that is some seconds old.
-		return s.State == api.Live && s.Head.Height+1 >= c.others.nodes[0].Status().Head.Height
+		return s.State == api.Live && s.Head.Height+1 >= tip
 	})
 	fmt.Printf("restart %s blocks=%d peak_rss_mb=%d\n", costs(), last.Head.Height-opened.Head.Height, rig.PeakResidentBytes(c.pid)/1e6)
 	return err
