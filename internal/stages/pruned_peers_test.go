@@ -30,10 +30,9 @@ func TestASnapshotIsBegunAgainSoonOnceEveryPeerHasPrunedItsNextBlock(t *testing.
 		stateBytes int64
 		soon       bool
 	}{
-		"all have pruned it":   {soon: true},
-		"little would be lost": {stateBytes: 20 << 20, soon: true},
-		"one claims it":        {claimed: true},
-		"much would be lost":   {stateBytes: 350 << 20},
+		"all have pruned it": {soon: true},
+		"it is large":        {stateBytes: largeStateBytes, soon: true},
+		"one claims it":      {claimed: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n, tip := givenAnOldChunk(t)

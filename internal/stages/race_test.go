@@ -1,6 +1,7 @@
 package stages_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -146,34 +148,88 @@ func TestASnapshotWhoseBlocksTakeMinutesIsFinishedInTheEnd(t *testing.T) {
 	n.wantState(tip)
 }
 
-// interrupted is a new node that had three quarters of the state at block 20 when it was stopped, and has begun again at block 80.
+// restartDownload has a peer answer a node's sample, and returns once a later chunk has begun its download again.
+func (n *node) restartDownload(from *node) {
+	n.t.Helper()
+	before, _ := n.state.Importing()
+	for end := n.now.Add(40 * time.Second); ; n.serve() {
+		if _, missing := n.MissingState(); slices.Equal(missing, []proof.Prefix{{}}) && n.Status().SnapshotShare < 1 {
+			n.OfferChunk(n.Certificate().Block, wholeChunk(n.world.blocks[n.Certificate().Block]), func(error) {})
+		} else if storage.ShareWithout(missing) == 0 {
+			n.serveChunk(from)
+		}
+		if now, _ := n.state.Importing(); now.Lowest > before.Lowest {
+			return
+		}
+		if n.now.After(end) {
+			n.t.Fatal("it does not begin again:", n.Status().Reason)
+		}
+	}
+}
+
+// stranded has a node fetch half of the state at block 60, lose power, and fetch a quarter at block 120. Its peer has pruned the blocks between.
+func stranded(n *node, old *block) (from *node, tip *block) {
+	n.world.ballast = 2
+	tip = n.world.grow(old, 130-int(old.Header.Height), everyTwoSeconds)
+	from = source(n.t, n.world, tip)
+	n.size, n.firstBlock = largeStateBytes, 110
+	if n.certify(tip.at(60)); n.HasState() {
+		n.skipLarge(from)
+	} else {
+		n.serveChunk(from)
+	}
+	n.serveChunk(from)
+	if !n.isBeside() { // or else it would first go back to its old state
+		n.cutPower()
+	}
+	n.certify(tip.at(120))
+	n.serveChunk(from)
+	return from, tip
+}
+
+// interrupted is a new node that was stranded with so much free disk, and has begun again.
 func interrupted(t *testing.T, free int64) (n, from *node, tip *block) {
 	w := newWorld()
-	tip = w.grow(w.genesis, 90, everyTwoSeconds)
-	from = source(t, w, tip)
-	n = start(t, w, stages.Config{Checkpoint: tip.at(10).ref()})
-	n.size, n.firstBlock, n.free = largeStateBytes, 70, func() int64 { return free }
-	n.certify(tip.at(20))
-	n.serveChunk(from)
-	n.serveChunk(from)
-	n.cutPower()
-	n.certify(tip.at(80))
-	n.serveChunk(from)
-	n.skipLarge(from)
+	tip = w.grow(w.genesis, 10, everyTwoSeconds)
+	n = start(t, w, stages.Config{Checkpoint: tip.ref()})
+	n.free = func() int64 { return free }
+	from, tip = stranded(n, tip)
+	n.restartDownload(from)
 	return n, from, tip
 }
 
-func TestAnInterruptedDownloadIsTakenUpAgainOnceItsBlocksCome(t *testing.T) {
+func TestADownloadThatLacksABlockIsBegunAgainInThirtySecondsAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	for free, share := range map[int64]float64{1 << 40: 0.75, 1 << 10: 0.25} {
-		n, from, tip := interrupted(t, free)
-		n.firstBlock, n.free = 0, nil
-		if n.serve(); n.Status().SnapshotShare != share {
-			t.Errorf("with %d bytes free, it has %v of the state: %s", free, n.Status().SnapshotShare, n.Status().Reason)
+	for name, begin := range map[string]func(*testing.T) (n, from *node, tip *block){
+		"with room for two states": func(t *testing.T) (n, from *node, tip *block) { return interrupted(t, 1<<40) },
+		"without":                  func(t *testing.T) (n, from *node, tip *block) { return interrupted(t, 1<<10) },
+		"beside an old state": func(t *testing.T) (n, from *node, tip *block) {
+			n, _, tip = checkpointedAt20(t)
+			from, tip = stranded(n, tip.at(56))
+			n.restartDownload(from)
+			return n, from, tip
+		},
+		"after an outage and a power cut": func(t *testing.T) (n, from *node, tip *block) {
+			n, from, tip = interrupted(t, 1<<10)
+			n.pass(time.Minute)
+			n.cutPower()
+			return n, from, tip
+		},
+	} {
+		for _, blocksCome := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "; the blocks come: ", blocksCome), func(t *testing.T) {
+				n, from, tip := begin(t)
+				if blocksCome {
+					n.firstBlock = 60
+				}
+				n.serve()
+				fetched, whole := n.supply(from, tip, 10*time.Second), stateBytes(tip.at(120))
+				if n.wantState(tip); (blocksCome && fetched > 0) || fetched >= whole {
+					t.Errorf("it has fetched %d more bytes of %d", fetched, whole)
+				}
+				n.wantOneState()
+			})
 		}
-		n.sync(from, tip, time.Minute)
-		n.wantState(tip)
-		n.wantOneState()
 	}
 }
 
@@ -192,7 +248,7 @@ func TestAPowerCutAnywhereInTheRaceOfBlocksAndStateLosesNothing(t *testing.T) {
 		first.size = largeStateBytes
 		first.mustBoot()
 		firstBlock := first.firstBlock
-		for !first.isBeside() {
+		for name == "a state" && !first.isBeside() {
 			first.serveChunk(from)
 			first.serve()
 		}

@@ -174,6 +174,12 @@ func (d *OnDisk) Import(chunk *statedb.Verified) error {
 	return d.Flush()
 }
 
+// RestartImport implements State.
+func (d *OnDisk) RestartImport(height uint64) error { return d.Store().RestartImport(height) }
+
+// ResumeImport implements State.
+func (d *OnDisk) ResumeImport(attempt int) error { return d.Store().ResumeImport(attempt) }
+
 // SaveImport implements State.
 func (d *OnDisk) SaveImport() error {
 	d.swap.RLock()

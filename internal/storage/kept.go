@@ -125,23 +125,6 @@ func (d *OnDisk) KeepAside() error {
 	return d.FetchBeside()
 }
 
-// CanKeepDownload implements State. The room is ample if two whole states fit, since a kept download is not given up for room.
-func (d *OnDisk) CanKeepDownload() bool {
-	imported, _ := d.Importing()
-	d.swap.RLock()
-	defer d.swap.RUnlock()
-	usage, err := d.options.FS.GetDiskUsage(d.options.Dir)
-	return d.using == topDir && (err != nil || float64(usage.AvailBytes)*ShareWithout(imported.Missing) >= 2*float64(d.bytesIn(topDir)))
-}
-
-// KeepDownload implements State.
-func (d *OnDisk) KeepDownload() error {
-	if !d.CanKeepDownload() {
-		return nil
-	}
-	return d.FetchBeside()
-}
-
 // FetchBeside implements State.
 func (d *OnDisk) FetchBeside() error {
 	d.swap.Lock()

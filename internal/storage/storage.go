@@ -137,10 +137,6 @@ type State interface {
 	FetchBeside() error
 	// KeepAside is FetchBeside, unless the state is empty or is itself being imported.
 	KeepAside() error
-	// CanKeepDownload reports that no state is kept, and that the disk has ample room for another beside the unfinished download.
-	CanKeepDownload() bool
-	// KeepDownload is FetchBeside if CanKeepDownload. Otherwise it does nothing.
-	KeepDownload() error
 	// Kept names, without waiting, the block of the old state, if a replacement is in use. The
 	// hash is zero for a state that is incomplete or unread, and the height too if it is not known.
 	Kept() (chain.Ref, bool)
@@ -161,6 +157,8 @@ type State interface {
 	DropIncoming() error
 	// Import is statedb's ImportVerified.
 	Import(chunk *statedb.Verified) error
+	RestartImport(height uint64) error
+	ResumeImport(attempt int) error
 	// SaveImport makes the chunks so far durable. It may be called beside any other method.
 	SaveImport() error
 	Importing() (statedb.Progress, bool)

@@ -240,11 +240,11 @@ func (s *State) Aside() (statedb.Progress, bool) { return statedb.Progress{}, fa
 // KeepAside does nothing, as no snapshot will come.
 func (s *State) KeepAside() error { return nil }
 
-// KeepDownload does nothing either.
-func (s *State) KeepDownload() error { return nil }
+// RestartImport always fails.
+func (s *State) RestartImport(uint64) error { return errNoSnapshots }
 
-// CanKeepDownload implements storage.State.
-func (s *State) CanKeepDownload() bool { return false }
+// ResumeImport always fails.
+func (s *State) ResumeImport(int) error { return errNoSnapshots }
 
 // FetchBeside always fails.
 func (s *State) FetchBeside() error { return errNoSnapshots }

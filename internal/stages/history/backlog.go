@@ -20,14 +20,15 @@ type backlog struct {
 	next, last uint64                // the heights that have yet to be looked up
 	wanted     []storage.LostPayload // lowest first
 	reading    bool
+	sparing    bool
 	resumeAt   uint64 // the count of commits at which what has arrived is saved
 }
 
 // SeekBacklog has the final blocks from one height to another fetched, lowest first, and reports whether all are saved.
-// Call it at each step with the same heights, until EndBacklog.
-func (r *Repairer) SeekBacklog(first, last uint64) (saved bool) {
+// Call it at each step with the same heights, until EndBacklog. If sparing, it leaves room for a second state.
+func (r *Repairer) SeekBacklog(first, last uint64, sparing bool) (saved bool) {
 	if r.backlog == nil {
-		r.backlog = &backlog{next: first, last: last, resumeAt: r.saver.Flush()}
+		r.backlog = &backlog{next: first, last: last, sparing: sparing, resumeAt: r.saver.Flush()}
 	}
 	b := r.backlog
 	settled := r.saver.Counters().Commits >= b.resumeAt
@@ -58,7 +59,7 @@ func (r *Repairer) lookUp(b *backlog) {
 				found = append(found, storage.LostPayload{Header: e.Header, Parts: parts})
 			}
 		}
-		if err == nil && len(found) > 0 && !r.state.Spares(asked+payloadBytes(found)) {
+		if err == nil && len(found) > 0 && b.sparing && !r.state.Spares(asked+payloadBytes(found)) {
 			err = errNoRoom
 		}
 	}, func() {

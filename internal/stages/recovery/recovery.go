@@ -195,8 +195,8 @@ func (r *Recovery) attempt() (run, done func()) {
 	if s.takeBack = r.keptStateIsDue(); s.takeBack { // any other verdict was on its replacement
 		s.verdict, s.stepBack, r.repair.kept = damaged, false, keptState{}
 	}
-	if r.race.won {
-		s.takeBack, r.race = true, race{}
+	if won := r.race.won; won != nil {
+		s.takeBack, s.resume, r.race.won = s.takeBack || won.attempt == nil, won.attempt, nil
 	}
 	if s.verdict == futile && r.head.Rebuilding() {
 		s.heardFrom = max(r.head.FormerBottom(), 1)

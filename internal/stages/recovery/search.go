@@ -40,6 +40,7 @@ type search struct {
 	skippedFrom   *uint64   // before searching, set the state aside; see Recovery.skippedFrom
 	needsSnapshot bool      // a snapshot has been begun, so replay is no longer an option
 	takeBack      bool      // before all else, go back to the state that was kept; see kept.go
+	resume        *int      // before all else, take up this former attempt of the download; see race.go
 	replaced      bool      // this search has kept a state, and gone over to another
 	waited        bool      // for finality to reach a damaged state
 
@@ -116,6 +117,11 @@ func (s *search) find() (p point, err error) {
 		}
 	}
 	_, importing := s.state.Importing()
+	if importing && s.resume != nil && !s.takeBack {
+		if err := s.state.ResumeImport(*s.resume); err != nil {
+			return p, err
+		}
+	}
 	switch {
 	case s.verdict == unfit:
 		return s.replace(nil)
@@ -257,11 +263,17 @@ func (s *search) undoUnsaved() error {
 // finished without the block above a height.
 func (s *search) clearForSnapshot(height uint64) error {
 	leave := s.state.KeepAside
-	if imported, importing := s.state.Importing(); importing && s.progress.Final[0].First <= imported.Lowest && imported.Lowest <= height {
-		leave = s.state.KeepDownload
+	imported, importing := s.state.Importing()
+	_, kept := s.state.Kept()
+	_, begunBeside := s.state.Aside()
+	if importing && !kept && s.progress.Final[0].First <= imported.Lowest && imported.Lowest <= height && (begunBeside || imported.Salvaged) {
+		leave = s.state.FetchBeside
 	}
 	if err := leave(); err != nil {
 		return err
+	}
+	if _, beside := s.state.Kept(); beside && !kept {
+		return nil // any download there is resumed, and has its own wait
 	}
 	return s.leaveImport(height)
 }

@@ -15,7 +15,7 @@ import (
 // restart takes it back to where it was. So do the blocks, if they come after all: see race.go. Otherwise
 // they become a gap in its history. pace.go has it skip too if its blocks do come, but the state would be quicker.
 //
-// Only a download that a skip would lose is waited with for longer. A slow link is told from a missing block by a sample of the state, and
+// A download that lacks a block is skipped by the same rule, and is restarted in place. A slow link is told from a missing block by a sample of the state, and
 // peers that cause skip after skip are held back by a rest. See journal/coming-back.md.
 
 const (
@@ -27,11 +27,6 @@ const (
 	// A snapshot that lacks more than nearBlocks must get leastBlocks of them in each wait.
 	nearBlocks  = 64
 	leastBlocks = 16
-	// Peers prune whole stretches, so if a snapshot lacks only lateBlocks between others, those
-	// are more likely late. It waits twice as long.
-	lateBlocks = 4
-	// longestWait bounds that of a download which could not be kept.
-	longestWait = time.Hour
 	// A wait does not count if no peer was heard for outageTime, which is several polls of a quiet network.
 	outageTime = 15 * time.Second
 	// proofBytes of state, for the awaited block and each that has come meanwhile, show that the link has room
@@ -43,14 +38,10 @@ const (
 type skipTimer struct {
 	timer       machine.Timer // nil unless the node is waiting, and could skip
 	whole       uint64        // the height up to which blocks were saved when it was set
-	began       time.Time
-	wait        time.Duration
-	overdue     bool // seekTime has passed
+	overdue     bool          // seekTime has passed
 	expired     bool
-	sampledFrom *uint64       // the same height when the sample began; nil unless one is being taken
-	hasRoom     bool          // for a second state, since the skip became due
-	weighing    machine.Timer // nil until the download in hand is weighed
-	mayLeave    bool          // that download
+	sampledFrom *uint64 // the same height when the sample began; nil unless one is being taken
+	hasRoom     bool    // for a second state, since the skip became due
 	heardAt     time.Time
 }
 
@@ -60,14 +51,10 @@ func (r *Recovery) stopSkipTimer() {
 	if k.timer != nil {
 		k.timer.Stop()
 	}
-	if k.weighing != nil {
-		k.weighing.Stop()
-	}
 	if k.sampledFrom != nil {
 		r.snapshot.EndSample()
 	}
 	k.timer, k.overdue, k.expired, k.sampledFrom, k.hasRoom = nil, false, false, nil, false
-	k.weighing, k.mayLeave = nil, false
 }
 
 // skipRest keeps peers from having a node fetch states without end. Two in a row are free. Before each
@@ -172,7 +159,7 @@ func (r *Recovery) skipTarget() int {
 // WatchNextBlock skips ahead once the next block has been awaited for long enough.
 func (r *Recovery) WatchNextBlock() {
 	k := &r.skipTimer
-	if r.head.HasState() && !r.mayNeedRoom() {
+	if r.holdsState() && !r.mayNeedRoom() {
 		r.room.lackingBytes = 0
 	}
 	r.watchRest()
@@ -190,16 +177,12 @@ func (r *Recovery) WatchNextBlock() {
 		return
 	}
 	whole := r.saver.WholeHeight()
-	wait, least := r.patience(whole)
 	switch {
-	case k.timer == nil || whole < k.whole || whole >= k.whole+least:
+	case k.timer == nil || whole < k.whole || whole >= k.whole+r.blocksAwaited(whole):
 		if k.sampledFrom != nil { // in vain, and on a link that had little to spare
 			r.skipRest.charge(r.loop.Now())
 		}
-		k.whole, k.began = whole, r.loop.Now()
-		r.awaitNextBlock(wait)
-	case wait != k.wait: // the time that has passed still counts
-		r.awaitNextBlock(wait)
+		r.awaitNextBlock(whole)
 	case !k.expired && !(k.overdue && r.heedsClaims() && r.allHavePruned(whole+1)):
 	case r.pace.phase == sampling:
 	case r.needsPeers() && r.cutOff():
@@ -208,10 +191,8 @@ func (r *Recovery) WatchNextBlock() {
 		// The state has outlived the blocks, and needs no header below the checkpoint.
 		r.stopSkipTimer()
 		r.finality.SkipTo(target)
-	case r.head.HasState() && !k.hasRoom:
+	case r.holdsState() && !k.hasRoom:
 		r.checkRoomToSkip()
-	case r.head.Importing() && !r.snapshot.Refilling() && !k.mayLeave:
-		r.weighDownload()
 	case r.needsPeers() && !r.snapshot.Refilling() && !(r.rested() && r.stateComes(target)):
 	default:
 		r.skipTo(target, "no peer has sent the next block, so the node will fetch the state at a later one")
@@ -221,38 +202,17 @@ func (r *Recovery) WatchNextBlock() {
 // skipOnceIdle skips when there is room, and the job that is moving the state has ended.
 func (r *Recovery) skipOnceIdle(target int, why string) {
 	switch {
-	case r.head.HasState() && !r.skipTimer.hasRoom:
+	case r.holdsState() && !r.skipTimer.hasRoom:
 		r.checkRoomToSkip()
 	case !r.loop.StateBusy():
 		r.skipTo(target, why)
 	}
 }
 
-// heedsClaims reports that the wait may end early on the peers' word. That is so only for a snapshot that is soon fetched again, and has no part of
+// heedsClaims reports that the wait may end early on the peers' word. That is so only for a snapshot that has no part of
 // the node's own state. A node with a state would check fewer roots for it, so it always waits for the whole skipTimeout.
 func (r *Recovery) heedsClaims() bool {
-	return r.allHavePruned != nil && r.skipTarget() == 0 && r.head.Importing() && r.worthLeft() == 0 && r.history.CheckedHeight() < r.snapshot.Floor()
-}
-
-// worthLeft is the time until the wait has lasted as long as the download in hand would take again.
-func (r *Recovery) worthLeft() time.Duration {
-	_, bytes := r.state.Work()
-	again := min(time.Duration(bytes/downloadBytesPerSecond)*time.Second, longestWait)
-	return max(r.skipTimer.began.Add(again).Sub(r.loop.Now()), 0)
-}
-
-// weighDownload lets the node leave its download if that can be kept, or else once the wait has cost as much.
-func (r *Recovery) weighDownload() {
-	k := &r.skipTimer
-	if k.weighing != nil {
-		return
-	}
-	weighing := r.loop.After(r.worthLeft(), func() { k.mayLeave = true })
-	k.weighing = weighing
-	var canKeep bool
-	r.loop.Do(machine.Chore, machine.Cost{}, func() { canKeep = r.state.CanKeepDownload() }, func() {
-		k.mayLeave = k.mayLeave || canKeep && k.weighing == weighing
-	})
+	return r.allHavePruned != nil && r.skipTarget() == 0 && r.head.Importing() && r.history.CheckedHeight() < r.snapshot.Floor()
 }
 
 func (r *Recovery) isSmall() bool {
@@ -274,6 +234,11 @@ func (r *Recovery) stateComes(target int) bool {
 	return s.Share == 1 || uint64(s.Bytes) >= proofBytes*(1+whole-min(whole, *k.sampledFrom))
 }
 
+// holdsState reports that a skip would keep what the node has, and so needs room beside it.
+func (r *Recovery) holdsState() bool {
+	return r.head.HasState() || (r.snapshot.HoldsState() && !r.snapshot.Refilling())
+}
+
 func (r *Recovery) mayNeedRoom() bool { return r.skipTimer.overdue || r.pace.outrun }
 
 // checkRoomToSkip keeps a state in use for as long as no other would fit beside it.
@@ -293,45 +258,23 @@ func (r *Recovery) checkRoomToSkip() {
 	})
 }
 
-// awaitNextBlock sets the timer for a wait that has begun.
-func (r *Recovery) awaitNextBlock(wait time.Duration) {
+// awaitNextBlock begins the wait for the block above a height.
+func (r *Recovery) awaitNextBlock(whole uint64) {
 	k := &r.skipTimer
 	r.stopSkipTimer()
-	k.wait = wait
-	until := func(d time.Duration) time.Duration { return max(k.began.Add(d).Sub(r.loop.Now()), 0) }
-	k.timer = r.loop.After(until(seekTime), func() {
+	k.whole = whole
+	k.timer = r.loop.After(seekTime, func() {
 		k.overdue = true
-		k.timer = r.loop.After(until(wait), func() { k.expired = true })
+		k.timer = r.loop.After(skipTimeout-seekTime, func() { k.expired = true })
 	})
 }
 
-// patience is how long to wait, and for how many blocks above a height.
-func (r *Recovery) patience(whole uint64) (wait time.Duration, blocks uint64) {
-	switch {
-	case r.head.Importing() && r.snapshot.Height() > whole+nearBlocks:
-		return skipTimeout, leastBlocks
-	case r.head.Importing() && r.lacksFewBlocks(whole):
-		return 2 * skipTimeout, 1
+// blocksAwaited is how many must come above a height for the wait to begin again.
+func (r *Recovery) blocksAwaited(whole uint64) uint64 {
+	if r.head.Importing() && r.snapshot.Height() > whole+nearBlocks {
+		return leastBlocks
 	}
-	return skipTimeout, 1
-}
-
-// lacksFewBlocks reports whether the snapshot lacks from one to lateBlocks of the blocks
-// that it needs above a height, and has the last of them.
-func (r *Recovery) lacksFewBlocks(whole uint64) bool {
-	lacking, last := 0, r.snapshot.Height()
-	if r.tree.Best().Height < last {
-		return false
-	}
-	for n := r.tree.BestAt(last); n != nil && n.Height > whole; n = n.Previous() {
-		if !n.Notes.Saved().Has(blockstore.Whole) {
-			lacking++
-		}
-		if lacking > lateBlocks || (lacking > 0 && n.Height == last) {
-			return false
-		}
-	}
-	return lacking > 0
+	return 1
 }
 
 // skipTo gives up the state or snapshot in hand, for a snapshot in a run.
@@ -348,6 +291,12 @@ func (r *Recovery) skipTo(target int, why string) {
 	r.loop.Log.Warn(why, "height", whole+1)
 	r.skipRest.charge(r.loop.Now())
 	r.skipRest.fetching = true
+	_, kept := r.state.Kept()
+	_, begunBeside := r.state.Aside() // and is to be resumed
+	if target == 0 && r.head.Importing() && r.finality.Lost() == nil && (kept || !begunBeside) && r.snapshot.Restart(whole) {
+		r.loop.React()
+		return
+	}
 	r.beginRace(target, whole)
 	if lost := r.finality.Lost(); lost != nil {
 		whole = max(whole, lost.Last)

@@ -87,6 +87,7 @@ type download struct {
 	judged        uint64              // see judgeHeaders
 	vouchedFor    blockstore.Verdicts // the invalid blocks that it has found up to the checkpoint
 	wait          baseWait
+	restart       bool    // the next chunk is to begin it again; see Restart
 	inherited     bool    // some chunks were checked before this download began
 	anchored      bool    // a peer has supplied a chunk near the certificate
 	lowestFirst   *uint64 // see noteFirstChunk; nil until one has come
@@ -150,6 +151,38 @@ func (s *Syncer) movesBase() bool { return s.history.MayMoveBase() && !s.downloa
 // HoldFor keeps the active snapshot from ending, and has the blocks up to a height fetched meanwhile. Zero lets it end.
 func (s *Syncer) HoldFor(height uint64) { s.download.heldFor = height }
 
+// Restart has the active snapshot begun again in place by the next chunk, which must be recent, and above a height. Until
+// that comes nothing is given up. It reports false if the snapshot is no mere download, or is damaged.
+func (s *Syncer) Restart(above uint64) bool {
+	d := s.download
+	if d.Salvaged || d.replayable || d.salvaging || d.unchecked || s.state.Damage() != nil {
+		return false
+	}
+	d.restart, d.anchored, d.lowestFirst, d.above = true, false, nil, above
+	return true
+}
+
+// callOffRestart does so once no block is lacking.
+func (s *Syncer) callOffRestart() {
+	if d := s.download; d != nil && d.restart && s.saver.WholeHeight() >= s.Height() {
+		d.restart, d.anchored = false, true
+	}
+}
+
+// wanted lists the parts to ask for. Those that no attempt has come first, as they are needed whichever is finished.
+func (d *download) wanted() []proof.Prefix {
+	p := d.Progress
+	if d.restart {
+		p = p.Restarted(0)
+	}
+	all := statedb.Without(p.Missing, d.importing...)
+	if len(p.Former) == 0 {
+		return all
+	}
+	first := statedb.Without(p.Former[0].Missing, d.importing...)
+	return slices.Concat(first, statedb.Without(all, first...))
+}
+
 // Abandon stops the download. What has been imported stays on disk.
 func (s *Syncer) Abandon() { s.download = nil }
 
@@ -202,6 +235,12 @@ func (d *download) share() float64 {
 	return storage.ShareWithout(d.Missing)
 }
 
+// Former lists the attempts that an active snapshot could resume, if the blocks from their lowest chunks up came after all.
+func (s *Syncer) Former() []statedb.Attempt { return s.download.Former }
+
+// HoldsState reports that there is a snapshot, and that it has more than what peers have sent.
+func (s *Syncer) HoldsState() bool { return s.download != nil && s.download.Salvaged }
+
 // describe says, for an operator, what the snapshot is doing. It is empty if there is none.
 func (s *Syncer) describe() string {
 	d := s.download
@@ -251,7 +290,7 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 			return 0, nil
 		}
 	}
-	prefixes = statedb.Without(d.Missing, d.importing...)
+	prefixes = d.wanted()
 	if s.config.Seed > 0 { // which is read from the left
 		prefixes = slices.Clone(prefixes)
 		slices.Reverse(prefixes)
@@ -371,7 +410,7 @@ func (s *Syncer) wants(chunk *proof.Chunk) bool {
 		return true
 	}
 	d := s.download
-	if !s.asksPeers() || (!d.anchored && d.lowestFirst == nil) {
+	if !s.asksPeers() || (!d.anchored && d.lowestFirst == nil) || (d.restart && s.loop.StateBusy()) {
 		return false
 	}
 	minHeight := d.floor
@@ -381,23 +420,33 @@ func (s *Syncer) wants(chunk *proof.Chunk) bool {
 		minHeight = max(*d.lowestFirst, min(s.saver.FinalRun().Last, d.above+1), lowest)
 	}
 	// A chunk may cover what others have brought, too. Rolling forward makes them agree.
-	return chunk.Height >= minHeight && overlaps(statedb.Without(d.Missing, d.importing...), chunk.Prefix)
+	return chunk.Height >= minHeight && overlaps(d.wanted(), chunk.Prefix)
 }
 
 func (s *Syncer) importChunk(h *chain.Header, chunk *statedb.Verified, done func(error)) {
-	d := s.download
-	if !s.head.Importing() {
+	d, restart := s.download, s.download.restart
+	if restart {
+		d.Progress, d.wait, d.inherited = d.Restarted(h.Height), baseWait{}, false
+		s.history.Repairer().StopWaiting()
+	}
+	if restart || !s.head.Importing() {
 		s.head.Reroot(h)
 		s.head.BeginImport()
 		d.floor = h.Height
 		s.loop.Log.Info("fetching the state", "at", h.Ref())
 	}
-	d.anchored = true
+	d.anchored, d.restart = true, false
 	d.importing = append(d.importing, chunk.Prefix)
 	var progress statedb.Progress
 	var err error
 	s.loop.Do(machine.Apply, importCost(len(chunk.Entries)), func() {
-		if err = s.state.Import(chunk); err == nil {
+		if restart {
+			err = s.state.RestartImport(h.Height)
+		}
+		if err == nil {
+			err = s.state.Import(chunk)
+		}
+		if err == nil {
 			progress, _ = s.state.Importing()
 		}
 	}, func() {

@@ -4,6 +4,7 @@ import "github.com/tessel-network/tessel/internal/stages/view"
 
 // Step checks the chunks that have waited, and ends the snapshot once it is complete.
 func (s *Syncer) Step() {
+	s.callOffRestart()
 	s.Advance(s.window.BaseHeaders() / 2)
 	s.Finish()
 	s.checkEarly()

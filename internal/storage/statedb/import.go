@@ -19,6 +19,7 @@ var errNoImport = errors.New("no snapshot is being imported")
 type Progress struct {
 	Missing         []proof.Prefix // in path order; empty once all is here
 	Lowest, Highest uint64         // the heights of the chunks so far, as far as they have been rolled forward
+	Former          []Attempt      `json:",omitempty"` // oldest first; see restart.go
 
 	// Salvaged says that FinishImportBelow may succeed, and Refilling that UndoRefill has something to undo.
 	Salvaged, Refilling bool `json:"-"`
@@ -53,13 +54,14 @@ func (v *version) importProgress() (Progress, bool) {
 		return Progress{}, false
 	}
 	return Progress{
-		Missing: slices.Clone(p.Missing), Lowest: p.Lowest, Highest: p.Highest,
+		Missing: slices.Clone(p.Missing), Lowest: p.Lowest, Highest: p.Highest, Former: p.Former,
 		Salvaged: v.Supplied != nil, Refilling: v.Refill != nil && p.Lowest < v.Refill.SoundAt,
 	}, true
 }
 
 // Import adds chunks that have passed Verify at final heights, in any order. The first replaces
 // whatever state there was; until FinishImport there are no views. They are durable after a Flush.
+// A chunk replaces all that was under its prefix, except in a salvage, whose entries backdate.go may need.
 func (s *Store) Import(chunks ...*proof.Chunk) error { return s.importChunks(chunks, nil, false) }
 
 // ImportVerified is Import at a fraction of the cost.
@@ -77,35 +79,44 @@ func (s *Store) importChunks(chunks []*proof.Chunk, laid *Verified, afresh bool)
 	if len(chunks) == 0 {
 		return nil
 	}
-	return s.writer.advance(func(v *version) (*version, error) {
+	err := s.writer.advance(func(v *version) (_ *version, err error) {
 		if afresh = afresh || v.Importing == nil; afresh {
 			v = s.unfinished(s.writer.emptyNode(0), []proof.Prefix{{}}, chunks[0].Height)
 		}
-		progress, sources, parts := *v.Importing, make([][]byte, len(chunks)), make([]proof.Prefix, len(chunks))
+		progress, sources := *v.Importing, make([][]byte, len(chunks))
 		for i, c := range chunks {
-			sources[i], parts[i] = c.Entries, c.Prefix
-			progress.Lowest, progress.Highest = min(progress.Lowest, c.Height), max(progress.Highest, c.Height)
+			progress, sources[i] = progress.with(c), c.Entries
 		}
-		progress.Missing = Without(progress.Missing, parts...)
 		supplied := v.Supplied.with(chunks, &View{store: s, tree: v.root})
 		next, err := s.writer.withPages(v, laid, &progress)
+		for i := 0; i < len(chunks) && next == nil && err == nil && supplied == nil; i++ {
+			v, err = s.withoutKeys(context.Background(), v, chunks[i].Prefix, &progress)
+		}
 		if next == nil && err == nil {
 			next, err = s.writer.withEntries(v, sources, &progress, 0)
 		}
 		if err != nil {
 			return nil, err
 		}
-		// Chunks do not come back to a page, and a tree that is on disk makes a Flush cheap.
-		next = next.withRoot(s.writer.shrink(next.root, 0, 0))
 		next.Supplied = supplied
-		if err := s.disk.flush(); err != nil {
-			return nil, err
-		}
-		if afresh {
+		if next, err = s.stored(next); err == nil && afresh {
 			s.versions.repaired()
 		}
-		return next, nil
+		return next, err
 	})
+	if err != nil || len(s.writer.tip().Importing.Former) == 0 {
+		return err
+	}
+	return s.reclaimReplaced()
+}
+
+// stored puts an import's tree on disk, which makes a Flush cheap. Chunks seldom come back to a page.
+func (s *Store) stored(v *version) (*version, error) {
+	v = v.withRoot(s.writer.shrink(v.root, 0, 0))
+	if err := s.disk.flush(); err != nil {
+		return nil, err
+	}
+	return v, nil
 }
 
 // unfinished is an import that has some of the state at a height.

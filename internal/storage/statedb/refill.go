@@ -1,7 +1,6 @@
 package statedb
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sort"
@@ -34,27 +33,14 @@ func (s *Store) Refill() error {
 
 // UndoRefill durably empties the parts that have yet to catch up with the others, so that they are missing again.
 func (s *Store) UndoRefill(ctx context.Context) error {
-	err := s.writer.advance(func(v *version) (*version, error) {
+	err := s.writer.advance(func(v *version) (_ *version, err error) {
 		if p, _ := v.importProgress(); !p.Refilling {
 			return nil, nil
 		}
-		built, progress := View{store: s, tree: v.root}, &Progress{Missing: v.Refill.Parts, Lowest: v.Refill.SoundAt, Highest: v.Importing.Highest}
+		progress := &Progress{Missing: v.Refill.Parts, Lowest: v.Refill.SoundAt, Highest: v.Importing.Highest}
 		for _, part := range progress.Missing {
-			for rest := []proof.Prefix{part}; len(rest) > 0; {
-				chunk, err := built.Export(rest[0], proof.MaxChunkBytes)
-				if err = cmp.Or(err, ctx.Err()); err != nil {
-					return nil, err
-				}
-				var deletions []byte
-				for w := range chain.WritesOf(chunk.Entries) {
-					if v.Refill.needs(w.Key) { // a chunk may show a neighbour
-						deletions = chain.Write{Key: w.Key}.Append(deletions)
-					}
-				}
-				if v, err = s.writer.withEntries(v, [][]byte{deletions}, progress, 0); err != nil {
-					return nil, err
-				}
-				rest = Without(rest, chunk.Prefix)
+			if v, err = s.withoutKeys(ctx, v, part, progress); err != nil {
+				return nil, err
 			}
 		}
 		next := *v

@@ -88,7 +88,7 @@ func (r *rewriter) layPages(v *Verified, groups []newGroup, at proof.Prefix) cel
 	return r.given(&v.pages[len(v.pages)-1].hash, whole.keys)
 }
 
-// withPages returns a version with a chunk's pages, or nil if there are none or it has something there already.
+// withPages returns a version with a chunk's pages, or nil if there are none or they would share a page with other keys.
 func (w *writer) withPages(v *version, c *Verified, progress *Progress) (*version, error) {
 	if c == nil || len(c.pages) == 0 {
 		return nil, nil
@@ -96,7 +96,7 @@ func (w *writer) withPages(v *version, c *Verified, progress *Progress) (*versio
 	w.collect(false, v.root)
 	r := w.newReader(nil)
 	defer r.release()
-	root, err := (&splicer{w.trees, &r.circuit, c, progress.Highest}).splice(v.root, proof.Prefix{})
+	root, err := (&splicer{w.trees, &r.circuit, c, progress.Highest, v.Supplied == nil}).splice(v.root, proof.Prefix{})
 	if root == nil || err != nil {
 		return nil, err
 	}
@@ -112,21 +112,22 @@ func (w *writer) withPages(v *version, c *Verified, progress *Progress) (*versio
 type splicer struct {
 	trees
 	*circuit
-	chunk  *Verified
-	height uint64
+	chunk    *Verified
+	height   uint64
+	replaces bool // what is under the chunk's prefix
 }
 
-// splice puts the chunk in place of an empty page in a subtree, or of a part of one. It returns nil if there is none.
+// splice puts the chunk in its place in a subtree. It returns nil if a page above that has keys, or if it may not replace those that are there.
 func (s *splicer) splice(n *node, at proof.Prefix) (*node, error) {
 	n, err := s.load(n, at.Len)
 	switch {
 	case err != nil:
 		return nil, err
-	case (at == s.chunk.Prefix || !n.isInner()) && (n.isInner() || n.extentBytes > 0 || n.waiting > 0):
-		return nil, nil
-	case at == s.chunk.Prefix:
+	case at == s.chunk.Prefix && (s.replaces || isEmptyPage(n)):
 		address, pages := s.logs[extentLog].append(s.chunk.extents), s.chunk.pages
 		return s.subtreeOf(&pages, &address, at), nil
+	case at == s.chunk.Prefix || !n.isInner() && !isEmptyPage(n):
+		return nil, nil
 	}
 	child := n.child
 	if !n.isInner() {
@@ -139,6 +140,8 @@ func (s *splicer) splice(n *node, at proof.Prefix) (*node, error) {
 	}
 	return s.hashedInner(s.trees, child[0], child[1], at.Len), nil
 }
+
+func isEmptyPage(n *node) bool { return !n.isInner() && n.extentBytes == 0 && n.waiting == 0 }
 
 // subtreeOf uses up the first of some pages, whose extents begin at an address.
 func (s *splicer) subtreeOf(pages *[]laidPage, address *uint64, at proof.Prefix) *node {
