@@ -325,6 +325,9 @@ func (s *search) locate() (p point, err error) {
 		}
 		return s.replaceUntilFinal(imported.Highest)
 	}
+	if _, certified := storage.RunAt(s.progress.Final[1:], imported.Lowest); importing && certified && s.mayMoveBase && !imported.Salvaged {
+		return point{snapshot: &snapshot.Start{Unlinked: true, Imported: imported}}, nil
+	}
 	if importing {
 		refilling := imported.Lowest == 0 && s.keepsEveryBlock()
 		p.snapshot = &snapshot.Start{

@@ -52,7 +52,7 @@ type Config struct {
 // Syncer owns the snapshot that is being fetched.
 //
 // Invariants: every imported chunk has been proved against the state root of a final
-// block at or above Floor. The base is durable before the import ends, and
+// block at or above Floor. The base is linked to the checkpoint and durable before the import ends, and
 // the head moves there only once the whole state's root has been checked.
 type Syncer struct {
 	stage.Defaults
@@ -87,6 +87,7 @@ type download struct {
 	judged        uint64              // see judgeHeaders
 	vouchedFor    blockstore.Verdicts // the invalid blocks that it has found up to the checkpoint
 	wait          baseWait
+	unlinked      bool    // see Start
 	restart       bool    // the next chunk is to begin it again; see Restart
 	inherited     bool    // some chunks were checked before this download began
 	anchored      bool    // a peer has supplied a chunk near the certificate
@@ -114,6 +115,8 @@ type Start struct {
 	// that Imported is set. Otherwise the first chunk will choose the root.
 	Rooted   bool
 	Imported statedb.Progress
+	// Unlinked says that Imported is set, and is of blocks that no saved headers lead to yet; see unlinked.go.
+	Unlinked bool
 	// Damaged says that the state, whole or imported, is to be salvaged at Imported.Highest first.
 	Damaged bool
 	// Fork, if set, is the way there, for a state that can be read only at its head.
@@ -134,9 +137,12 @@ func (s *Syncer) Begin(from Start) {
 	d.inherited = from.Damaged || (from.Rooted && d.share() > 0)
 	d.replayable, d.salvaging, d.unchecked = from.Replayable, from.Damaged, from.Damaged
 	s.download = d
-	if from.Rooted {
+	switch {
+	case from.Rooted:
 		s.head.BeginImport()
-	} else {
+	case from.Unlinked:
+		d.unlinked, d.anchored, d.floor = true, true, d.Lowest
+	default:
 		d.Missing = []proof.Prefix{{}}
 	}
 	s.unfinished = !d.replayable
@@ -250,6 +256,10 @@ func (s *Syncer) describe() string {
 		return ""
 	case d.unchecked:
 		return "looking for the sound parts of the damaged state"
+	case d.unlinked && len(d.Missing) > 0:
+		return "fetching the state, and linking the checkpoint to the latest certificate"
+	case d.unlinked:
+		return "linking the checkpoint to the latest certificate"
 	case d.heldFor > 0 && len(d.Missing) == 0:
 		return fmt.Sprintf("it has fetched the state, and keeps the damaged one until it has the blocks up to %d, or a certificate there", d.heldFor)
 	case d.wait.began && !d.wait.passedOver && s.complete():
@@ -280,15 +290,16 @@ func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 		return s.sample.minHeight, s.sample.missing
 	}
 	d := s.download
-	if !s.asksPeers() {
+	if !s.asksPeers() || s.awaitsRecovery() {
 		return 0, nil
 	}
 	minHeight = d.floor
 	if !d.anchored {
-		minHeight = s.saver.FinalRun().Last
-		if !s.linked() {
+		run, ok := s.firstRun()
+		if !ok {
 			return 0, nil
 		}
+		minHeight = run.Last
 	}
 	prefixes = d.wanted()
 	if s.config.Seed > 0 { // which is read from the left
@@ -314,9 +325,13 @@ func (s *Syncer) linked() bool {
 // on with finality, a slow link or disk would make every one too old. A peer gains nothing by holding
 // its chunk back, as that would have been taken at this moment too.
 func (s *Syncer) noteFirstChunk() {
-	if d := s.download; s.asksPeers() && s.linked() && d.lowestFirst == nil {
+	d := s.download
+	if !s.asksPeers() || d.lowestFirst != nil {
+		return
+	}
+	if run, ok := s.firstRun(); ok {
 		top := s.finality.Top().Height
-		recent := max(s.saver.FinalRun().Last, top-min(top, slackBlocks))
+		recent := max(run.Last, top-min(top, slackBlocks))
 		d.lowestFirst = new(recent - min(recent, slackBlocks))
 	}
 }
@@ -362,10 +377,10 @@ func (s *Syncer) checkEarly() {
 
 // savedRunFor is the saved run of final headers that a chunk's block must be in.
 func (s *Syncer) savedRunFor(at chain.Ref) blockstore.Run {
-	if s.sample == nil {
+	if s.sample == nil && !s.takesUnlinked() {
 		return s.saver.FinalRun()
 	}
-	run, _ := storage.RunAt(s.saver.Durable().Final, at.Height) // the node may be about to skip to another run
+	run, _ := storage.RunAt(s.saver.Durable().Final, at.Height) // with a sample, the node may be about to skip to another run
 	return run
 }
 
@@ -429,7 +444,12 @@ func (s *Syncer) importChunk(h *chain.Header, chunk *statedb.Verified, done func
 		d.Progress, d.wait, d.inherited = d.Restarted(h.Height), baseWait{}, false
 		s.history.Repairer().StopWaiting()
 	}
-	if restart || !s.head.Importing() {
+	switch {
+	case d.unlinked:
+	case !s.head.Importing() && h.Height > s.saver.FinalRun().Last:
+		d.unlinked, d.floor = true, h.Height
+		s.loop.Log.Info("fetching the state, while headers link it to the checkpoint", "at", h.Ref())
+	case restart || !s.head.Importing():
 		s.head.Reroot(h)
 		s.head.BeginImport()
 		d.floor = h.Height

@@ -4,6 +4,11 @@ import "github.com/tessel-network/tessel/internal/stages/view"
 
 // Step checks the chunks that have waited, and ends the snapshot once it is complete.
 func (s *Syncer) Step() {
+	if s.download != nil && s.download.unlinked {
+		s.checkEarly()
+		s.handOver()
+		return
+	}
 	s.callOffRestart()
 	s.Advance(s.window.BaseHeaders() / 2)
 	s.Finish()
