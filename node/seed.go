@@ -34,6 +34,8 @@ const (
 	maxSeedPatience = 10 * time.Minute
 	// slowSeed is how long the node may wait for a file's bytes, in all, before it asks its peers as well.
 	slowSeed = 10 * time.Second
+	// slowOpening is how long a start waits for a server to send a file's head and index. It is above the time allowed for the index.
+	slowOpening = 15 * time.Second
 )
 
 // seed is the state that Config.Snapshot names, and the block that it is of.
@@ -66,7 +68,7 @@ func (noKeys) Close()                                     {}
 
 // openSeed returns nil unless the node lacks a sound state, and has one to load. A file that cannot be
 // used fails only the start of a node that has never had a state. By the time of a repair it may be long gone, or too old.
-func (n *Node) openSeed(store storage.Store, st storage.State, checkpoint chain.Ref) (s *seed, err error) {
+func (n *Node) openSeed(store storage.Store, st storage.State, config stages.Config) (s *seed, err error) {
 	if n.firstSeed != nil {
 		return n.firstSeed, nil
 	}
@@ -76,10 +78,20 @@ func (n *Node) openSeed(store storage.Store, st storage.State, checkpoint chain.
 		}
 		return nil, nil
 	}
+	switch isArchive := config.History == 0; {
+	case isArchive: // which would lack the blocks up to the peers' state
+		s, err = n.openStateFile(n.ctx, config.Checkpoint)
+	case n.seedIsLate:
+		err = errSeedIsLate
+	default:
+		s, err = n.openSoon(config.Checkpoint)
+	}
+	if err == errSeedIsLate {
+		n.cfg.Log.Warn("the server of --snapshot is slow to answer, so peers are asked for the state first")
+		return nil, nil
+	}
 	if hasHadState(store, st) {
-		s = n.openSpareSeed(checkpoint)
-	} else {
-		s, err = n.openStateFile(checkpoint)
+		s, err = n.asSpare(s, err), nil
 	}
 	if s != nil {
 		n.onClose(s.Close)
@@ -101,16 +113,38 @@ func (n *Node) openFirstSeed(blocks blockstore.Options, state statedb.Options, c
 		if hasHadState(store, st) {
 			return nil
 		}
-		if n.firstSeed, err = n.openStateFile(checkpoint); err == nil {
+		if n.firstSeed, err = n.openSoon(checkpoint); err == nil {
 			n.onClose(n.firstSeed.Close)
+		}
+		if n.seedIsLate = err == errSeedIsLate; n.seedIsLate {
+			return nil
 		}
 		return err
 	})
 }
 
-// openSpareSeed is openStateFile for a repair, which goes on without a file that cannot be used.
-func (n *Node) openSpareSeed(checkpoint chain.Ref) *seed {
-	s, err := n.openStateFile(checkpoint)
+var errSeedIsLate = errors.New("the server is slow to open the state file")
+
+// openSoon is openStateFile for a start, which meets no peer meanwhile. If it goes on without the file, and
+// peers then supply nothing, supplySeeds turns to the file again.
+func (n *Node) openSoon(checkpoint chain.Ref) (*seed, error) {
+	if !statefile.IsURL(n.cfg.Snapshot) {
+		return n.openStateFile(n.ctx, checkpoint)
+	}
+	ctx, cancel := context.WithCancel(n.ctx)
+	timer := time.AfterFunc(slowOpening, cancel)
+	s, err := n.openStateFile(ctx, checkpoint)
+	if timer.Stop() {
+		return s, err
+	}
+	if s != nil {
+		s.Close()
+	}
+	return nil, errSeedIsLate
+}
+
+// asSpare takes what openStateFile has returned for a repair, which goes on without a file that cannot be used.
+func (n *Node) asSpare(s *seed, err error) *seed {
 	if err != nil {
 		n.doWithoutSeed(err)
 	} else if s != nil {
@@ -160,7 +194,7 @@ func (c *Config) CheckSnapshot() error {
 	return nil
 }
 
-func (n *Node) openStateFile(checkpoint chain.Ref) (*seed, error) {
+func (n *Node) openStateFile(ctx context.Context, checkpoint chain.Ref) (*seed, error) {
 	cfg := &n.cfg
 	if cfg.Snapshot == "" {
 		if cfg.Genesis.Block0.StateRoot != (chain.Hash{}) {
@@ -171,7 +205,7 @@ func (n *Node) openStateFile(checkpoint chain.Ref) (*seed, error) {
 		return nil, nil
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: forward.DialerWithin(cfg.AllowNet).DialContext, DisableKeepAlives: true}
-	file, err := statefile.Open(n.ctx, cfg.Snapshot, &http.Client{Transport: transport})
+	file, err := statefile.Open(ctx, cfg.Snapshot, &http.Client{Transport: transport})
 	if err != nil && cfg.seedIsFile() {
 		return nil, configError{err} // another start would find the same
 	} else if err != nil {
@@ -222,7 +256,7 @@ func (n *Node) supplySeeds(first *seed, checkpoint chain.Ref) {
 			first.Close() // so that deleting the file frees its disk
 		}
 		for wait := seedPatience; n.cfg.canReopenSeed() && n.awaitStarvedState(&wait) == nil; wait = min(2*wait, maxSeedPatience) {
-			s := n.openSpareSeed(checkpoint)
+			s := n.asSpare(n.openStateFile(n.ctx, checkpoint))
 			if s == nil {
 				continue
 			}

@@ -16,7 +16,7 @@ func TestASlowSnapshotServerDoesNotHoldANodeBesideAQuickPeer(t *testing.T) {
 	c, first := movedChainOf(t, 100, 10_000)
 	file, err := os.ReadFile(first.Snapshot)
 	must(t, err)
-	for name, quick := range map[string]int{"from its start": 1000, "half-way": len(file) / 2} {
+	for name, quick := range map[string]int{"from its first byte": 0, "from its start": 1000, "half-way": len(file) / 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -91,7 +91,7 @@ func (s *Syncer) MissingOfSeed() ([]proof.Prefix, error) {
 		return nil, ErrSeedUnwanted
 	case d == nil || d.unchecked || s.sample != nil || s.finality.Halted():
 		return nil, nil
-	case d.replayable || d.restart || height < max(s.finality.Checkpoint().Height, s.saver.FinalRun().First, s.lowestSeed(), d.above+1):
+	case d.replayable || height < max(s.finality.Checkpoint().Height, s.saver.FinalRun().First, s.lowestSeed(), d.above+1):
 		return nil, ErrSeedUnwanted
 	case height > s.saver.FinalRun().Last:
 		return nil, nil
