@@ -25,7 +25,6 @@ type Socket interface {
 
 type batchReader interface {
 	// ReadBatch waits for packets, and reads each into the first buffer of a message.
-	// When the same messages are given again, only those that were filled may have new buffers.
 	ReadBatch(messages []ipv4.Message, flags int) (int, error)
 }
 

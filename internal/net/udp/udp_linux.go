@@ -39,16 +39,29 @@ type moderatedUDP struct {
 	alarm   *alarm.Alarm
 	emptied bool // the last read left nothing in the socket
 	moderator
-	headers [batchPackets]multiHeader
-	vectors [batchPackets]unix.Iovec
-	names   [batchPackets]unix.RawSockaddrInet6
+	headers [batchRuns]multiHeader
+	runs    [batchRuns]run
 	senders map[netip.AddrPort]*net.UDPAddr // of late, which spares an allocation for each packet
 
-	// Of the last Poll. Keeping these spares the next one the headers that are as they were, and a closure.
-	messages []ipv4.Message
-	filled   int
-	errno    syscall.Errno
-	receive  func(fd uintptr)
+	// Of the last system call. Keeping these spares the next one the headers that are as they were, and a closure.
+	filled, next int    // runs that it has read, and the first that has not been begun
+	rest         []byte // of the run before that
+	each         int    // bytes of its packets
+	from         *net.UDPAddr
+	errno        syscall.Errno
+	receive      func(fd uintptr)
+}
+
+// batchRuns are read at once. Each takes 64 KiB, of which single packets touch only a page.
+const batchRuns = 8
+
+// run is room for a packet, or for equal packets of one sender that the kernel has joined (UDP_GRO).
+// It then does its work once for all, which is most of the cost of a download.
+type run struct {
+	vector unix.Iovec
+	name   unix.RawSockaddrInet6
+	oob    [OOBBytes]byte
+	bytes  []byte
 }
 
 // multiHeader is Linux's struct mmsghdr.
@@ -62,6 +75,10 @@ func adopt(c *net.UDPConn) (_ Socket, err error) {
 	defer c.Close()
 	s := &moderatedUDP{local: c.LocalAddr().(*net.UDPAddr), senders: map[netip.AddrPort]*net.UDPAddr{}}
 	s.receive = s.receiveMany
+	for i := range s.runs {
+		s.runs[i].bytes = make([]byte, 1<<16)
+	}
+	s.filled, s.next = batchRuns, batchRuns
 	var copied int
 	raw, _ := c.SyscallConn() // fails only for a nil socket
 	failed := raw.Control(func(fd uintptr) { copied, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
@@ -75,6 +92,7 @@ func adopt(c *net.UDPConn) (_ Socket, err error) {
 	s.v6 = family == unix.AF_INET6
 	_, noGSO := unix.GetsockoptInt(copied, unix.SOL_UDP, unix.UDP_SEGMENT)
 	s.gso.Store(noGSO == nil)
+	_ = unix.SetsockoptInt(copied, unix.SOL_UDP, unix.UDP_GRO, 1) // or else packets come singly
 	if err = errors.Join(err, familyErr); err == nil {
 		s.alarm, err = alarm.New()
 	}
@@ -97,7 +115,7 @@ func (s *moderatedUDP) ReadBatch(messages []ipv4.Message, _ int) (n int, err err
 		if !s.emptied || pause == alarm.Never {
 			n, err = s.Poll(messages)
 		}
-		s.emptied = n > 0 && n < min(len(messages), len(s.headers))
+		s.emptied = n > 0 && n < len(messages)
 		if n > 0 {
 			s.received(now, n)
 		} else if err == nil {
@@ -113,32 +131,55 @@ func (s *moderatedUDP) ReadBatch(messages []ipv4.Message, _ int) (n int, err err
 	return n, err
 }
 
-func (s *moderatedUDP) Poll(messages []ipv4.Message) (int, error) {
-	messages = messages[:min(len(messages), len(s.headers))]
-	stale := messages
-	if len(messages) == len(s.messages) && &messages[0] == &s.messages[0] {
-		stale = messages[:s.filled]
+func (s *moderatedUDP) Poll(messages []ipv4.Message) (n int, err error) {
+	for more := true; n < len(messages); n++ {
+		if len(s.rest) == 0 {
+			if s.next == s.filled && more {
+				err = s.readRuns()
+				more = s.filled == batchRuns
+			}
+			if s.next == s.filled {
+				break
+			}
+			s.beginRun()
+		}
+		m, h, size := &messages[n], &s.headers[s.next-1], min(s.each, len(s.rest))
+		m.N, m.NN = copy(m.Buffers[0], s.rest[:size]), copy(m.OOB, s.runs[s.next-1].oob[:h.Controllen])
+		m.Flags, m.Addr, s.rest = int(h.Flags), s.from, s.rest[size:]
 	}
-	for i := range stale {
-		s.headers[i].Msghdr = message(&s.vectors[i], stale[i].Buffers[0], stale[i].OOB, &s.names[i], unix.SizeofSockaddrInet6)
+	if n > 0 {
+		return n, nil
 	}
-	s.messages, s.filled = messages, 0
-	if closed := s.socket.Control(s.receive); closed != nil || s.errno == unix.EAGAIN {
-		return 0, closed
-	} else if s.errno != 0 {
-		return 0, os.NewSyscallError("recvmmsg", s.errno)
-	}
+	return 0, err
+}
+
+func (s *moderatedUDP) readRuns() error {
 	for i := range s.filled {
-		m, h := &messages[i], &s.headers[i]
-		m.N, m.NN, m.Flags, m.Addr = int(h.length), int(h.Controllen), int(h.Flags), s.sender(decodeName(&s.names[i]))
+		r := &s.runs[i]
+		s.headers[i].Msghdr = message(&r.vector, r.bytes, r.oob[:], &r.name, unix.SizeofSockaddrInet6)
 	}
-	return s.filled, nil
+	s.filled, s.next = 0, 0
+	if closed := s.socket.Control(s.receive); closed != nil || s.errno == 0 || s.errno == unix.EAGAIN {
+		return closed
+	}
+	return os.NewSyscallError("recvmmsg", s.errno)
 }
 
 func (s *moderatedUDP) receiveMany(fd uintptr) {
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&s.headers)), uintptr(len(s.messages)), unix.MSG_DONTWAIT, 0, 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&s.headers)), batchRuns, unix.MSG_DONTWAIT, 0, 0)
 	if s.errno = errno; errno == 0 {
 		s.filled = int(n)
+	}
+}
+
+func (s *moderatedUDP) beginRun() {
+	r, h := &s.runs[s.next], &s.headers[s.next]
+	s.next, s.rest, s.each, s.from = s.next+1, r.bytes[:h.length], int(h.length), s.sender(decodeName(&r.name))
+	for oob := r.oob[:h.Controllen]; len(oob) >= unix.SizeofCmsghdr; {
+		header, data, rest, _ := unix.ParseOneSocketControlMessage(oob) // which leaves no rest if it fails
+		if oob = rest; header.Level == unix.SOL_UDP && header.Type == unix.UDP_GRO && len(data) >= 4 {
+			s.each = int(binary.NativeEndian.Uint32(data))
+		}
 	}
 }
 

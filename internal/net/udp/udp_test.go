@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,5 +90,32 @@ func TestAReadEndsAtItsDeadline(t *testing.T) {
 	_ = s.SetReadDeadline(time.Now().Add(time.Millisecond))
 	if _, _, err := s.ReadFrom(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatal(err)
+	}
+}
+
+func TestARunOfPacketsIsReadOneByOneIntoAnyBatch(t *testing.T) {
+	from, to := testUDP(t, "127.0.0.1"), testUDP(t, "127.0.0.1")
+	const each = 100
+	for round := range 20 {
+		sent := make([]byte, 1+round*(each+7))
+		for i := range sent {
+			sent[i] = byte(round + i/each)
+		}
+		for range 1 + round%10 {
+			from.Offer(sent, each, to.LocalAddr().(*net.UDPAddr))
+		}
+		want := slices.Repeat(slices.Collect(slices.Chunk(sent, each)), 1+round%10)
+		for batch := newBatch()[:1+round%batchPackets]; len(want) > 0; {
+			n, err := to.ReadBatch(batch, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for i, m := range batch[:n] {
+				if got := m.Buffers[0][:m.N]; !slices.Equal(got, want[i]) || m.Addr.String() != from.LocalAddr().String() {
+					t.Fatalf("round %d: read %v from %v, and not %v", round, got, m.Addr, want[i])
+				}
+			}
+			want = want[n:]
+		}
 	}
 }
