@@ -1,7 +1,6 @@
 package datagram
 
 import (
-	"bytes"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
@@ -342,13 +341,9 @@ func (l *Link) ReceiveTunnel(now time.Duration, t *wire.Tunnel, out []Delivery) 
 }
 
 // Decode calls each for the messages of a delivery, with the size of their encoding.
-// It skips those of a later version.
+// It skips those of a later version, and may be called only once.
 func (d Delivery) Decode(each func(m wire.Message, size int)) error {
-	b := d.Parts[0]
-	if len(d.Parts) > 1 {
-		b = bytes.Join(d.Parts, nil)
-	}
-	for len(b) > 0 {
+	for b := joined(d.Parts); len(b) > 0; {
 		frame := b
 		b = nil
 		if d.Class == Control {

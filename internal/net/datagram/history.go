@@ -1,7 +1,10 @@
 package datagram
 
 import (
+	"bytes"
 	"cmp"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/net/congestion"
@@ -180,6 +183,33 @@ func (h *historySender) reported(now time.Duration, r *Report, t *tally, rtt tim
 
 // fragmentBytes is the most that a fragment holds.
 const fragmentBytes = maxPieces * (largeDatagram - pieceOverhead)
+
+// fragmentRoom holds a full fragment and its parity. An answer is copied out of such rooms, which are then used again.
+type fragmentRoom [fragmentBytes + fragmentBytes/maxPieces]byte
+
+var spareRooms = sync.Pool{New: func() any { return new(fragmentRoom) }}
+
+// newRoom returns bytes with anything in them.
+func newRoom(class Class, size int) []byte {
+	if class == History && size >= fragmentBytes*7/8 && size <= len(fragmentRoom{}) {
+		return spareRooms.Get().(*fragmentRoom)[:size]
+	}
+	return make([]byte, size)
+}
+
+// joined gives up the parts of a message.
+func joined(parts [][]byte) []byte {
+	if len(parts) == 1 {
+		return slices.Clip(parts[0])
+	}
+	whole := bytes.Join(parts, nil)
+	for _, part := range parts {
+		if cap(part) == len(fragmentRoom{}) {
+			spareRooms.Put((*fragmentRoom)(part[:cap(part)]))
+		}
+	}
+	return whole
+}
 
 // historyReceiver puts fragments back in order.
 type historyReceiver struct {

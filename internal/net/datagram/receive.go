@@ -337,9 +337,10 @@ func (p *partial) add(r *Run, content []byte) (allocated int) {
 	if content != nil {
 		if p.bytes == nil {
 			allocated = p.places() * p.pieceBytes()
-			p.bytes = make([]byte, allocated)
+			p.bytes = newRoom(r.Class, allocated)
 		}
-		copy(p.place(r.Pieces), content)
+		place := p.place(r.Pieces)
+		clear(place[copy(place, content):])
 	}
 	p.body = r.Body
 	p.held |= r.Pieces
@@ -362,11 +363,12 @@ func (p *partial) place(piece Pieces) []byte {
 func (p *partial) assemble() []byte {
 	if missing := p.data() &^ p.held; missing != 0 {
 		hole := p.place(missing)
+		clear(hole)
 		for rest := p.held; rest != 0; rest &= rest - 1 {
 			subtle.XORBytes(hole, hole, p.place(rest))
 		}
 	}
-	return p.bytes[:p.Bytes:p.Bytes]
+	return p.bytes[:p.Bytes]
 }
 
 // lossRate is the share of recent messages that lost a piece by chance.
