@@ -25,16 +25,26 @@ type innerJob struct{ out, left, right int32 }
 // EntriesHash is SubtreeHash for so many keys and values, encoded as in a Chunk.
 func EntriesHash(entries []byte, count, depth int) chain.Hash {
 	var b batcher
-	return b.subtreeHash(b.leavesOf(entries, count), depth)
+	b.leaves = make([]Leaf, 0, count)
+	leaves, _ := b.leavesOf(entries)
+	return b.subtreeHash(leaves, depth)
 }
 
-func (b *batcher) leavesOf(entries []byte, count int) []Leaf {
-	b.leaves = slices.Grow(b.leaves[:0], count)
-	leaves, i := b.leaves[:count], 0
+// leavesOf stops at the first entry that is malformed or a deletion, and reports whether there was none.
+func (b *batcher) leavesOf(entries []byte) (_ []Leaf, whole bool) {
+	leaves, left := b.leaves[:0], len(entries)
 	for w := range chain.WritesOf(entries) {
-		b.batch.Add((*[32]byte)(&leaves[i].Path), w.Key)
-		b.batch.Add((*[32]byte)(&leaves[i].Hash), w.Value)
-		i++
+		if w.Value == nil {
+			break
+		}
+		if len(leaves) == cap(leaves) {
+			b.batch.Flush() // which writes to them
+			leaves = slices.Grow(leaves, 1)
+		}
+		leaves, left = leaves[:len(leaves)+1], left-w.EncodedBytes()
+		leaf := &leaves[len(leaves)-1]
+		b.batch.Add((*[32]byte)(&leaf.Path), w.Key)
+		b.batch.Add((*[32]byte)(&leaf.Hash), w.Value)
 	}
 	b.batch.Flush()
 	for i := range leaves {
@@ -42,7 +52,8 @@ func (b *batcher) leavesOf(entries []byte, count int) []Leaf {
 		b.batch.AddPair(hash, LeafDomain, (*[32]byte)(&leaves[i].Path), hash)
 	}
 	b.batch.Flush()
-	return leaves
+	b.leaves = leaves
+	return leaves, left == 0
 }
 
 func (b *batcher) subtreeHash(leaves []Leaf, depth int) chain.Hash {

@@ -67,19 +67,12 @@ func (c *Chunk) VerifyWith(root chain.Hash, subtreeHash func([]Leaf) chain.Hash)
 		return fail("malformed prefix")
 	}
 	subtree := c.Prefix.Truncate(uint8(len(c.Siblings)))
-	count, size := 0, 0
-	for w := range c.Writes() {
-		if w.Value == nil {
-			return fail("an entry does not belong")
-		}
-		count, size = count+1, size+w.EncodedBytes()
-	}
-	if size != len(c.Entries) || (subtree != c.Prefix && count > 1) {
-		return fail("malformed entries")
-	}
 	b := leafBatchers.Get().(*batcher)
 	defer leafBatchers.Put(b)
-	leaves := b.leavesOf(c.Entries, count)
+	leaves, whole := b.leavesOf(c.Entries)
+	if !whole || (subtree != c.Prefix && len(leaves) > 1) {
+		return fail("malformed entries")
+	}
 	for i := range leaves {
 		if !subtree.Holds(&leaves[i].Path) {
 			return fail("an entry does not belong")

@@ -177,12 +177,11 @@ func (r *rewriter) mergeGroup(g *oldGroup, leaves []leaf, raws [][]byte) {
 }
 
 func (r *rewriter) cutGroups(items []item, at proof.Prefix, pageDepth uint8) {
-	limits, size := &r.limits, 0
-	tooMany := len(items) > limits.groupEntries && at.Len < proof.MaxPrefixBits
-	for i := 0; i < len(items) && !tooMany; i++ {
+	size := 0
+	for i := 0; i < len(items) && r.limits.isGroup(len(items), 0, at); i++ {
 		size += len(items[i].raw)
 	}
-	if tooMany || len(items) > 1 && size > limits.groupBytes && at.Len < proof.MaxPrefixBits {
+	if !r.limits.isGroup(len(items), size, at) {
 		n := sort.Search(len(items), func(i int) bool { return items[i].path.side(int(at.Len)) == 1 })
 		r.cutGroups(items[:n], at.Child(0), pageDepth)
 		r.cutGroups(items[n:], at.Child(1), pageDepth)

@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/tessel-network/tessel/chain"
@@ -24,8 +25,15 @@ type laidPage struct {
 	keys count
 }
 
+// layout is a rewriter for one chunk, whose entries lie in order, and so need no list of their own.
+type layout struct {
+	rewriter
+	leaves []proof.Leaf
+	starts []int32 // of each one's entry, and the end of the last
+}
+
 var (
-	layouts = sync.Pool{New: func() any { return new(rewriter) }}
+	layouts = sync.Pool{New: func() any { return new(layout) }}
 	// spareExtents are those of chunks that have been imported.
 	spareExtents = sync.Pool{New: func() any { return new([]byte) }}
 )
@@ -41,37 +49,75 @@ func verify(c *proof.Chunk, root chain.Hash, l *limits) (*Verified, error) {
 		return v, c.Verify(root)
 	}
 	return v, c.VerifyWith(root, func(leaves []proof.Leaf) chain.Hash {
-		r := layouts.Get().(*rewriter)
+		r := layouts.Get().(*layout)
 		defer layouts.Put(r)
 		r.limits = *l
 		v.extents = slices.Grow((*spareExtents.Get().(*[]byte))[:0], len(c.Entries)+len(leaves)*indexedBytes/2)
-		whole := r.layOut(v, leaves, c.Entries, c.Prefix)
-		r.pieces, r.items, r.keyed = emptied(r.pieces), emptied(r.items), emptied(r.keyed[:cap(r.keyed)])
+		r.starts = append(r.starts[:0], 0)
+		for start := 0; start < len(c.Entries); {
+			_, _, size := splitEntry(c.Entries[start:])
+			start += size
+			r.starts = append(r.starts, int32(start))
+		}
+		r.leaves = leaves
+		whole := r.layOut(v, 0, len(leaves), c.Prefix)
+		r.leaves, r.pieces = nil, emptied(r.pieces[:cap(r.pieces)])
 		return whole.hash
 	})
 }
 
 // layOut appends the pages and extents for a subtree of a chunk. It takes about a page at a time, which keeps its scratch memory small.
-func (r *rewriter) layOut(v *Verified, leaves []proof.Leaf, entries []byte, at proof.Prefix) digest {
-	if len(entries) > r.limits.extentBytes && len(leaves) > 1 && at.Len < proof.MaxPrefixBits {
-		n, size := 0, 0
-		for ; n < len(leaves) && proof.Bit(&leaves[n].Path, int(at.Len)) == 0; n++ {
-			_, _, each := splitEntry(entries[size:])
-			size += each
-		}
-		left, right := r.layOut(v, leaves[:n], entries[:size], at.Child(0)), r.layOut(v, leaves[n:], entries[size:], at.Child(1))
+func (r *layout) layOut(v *Verified, from, to int, at proof.Prefix) digest {
+	if int(r.starts[to]-r.starts[from]) > r.limits.extentBytes && to-from > 1 && at.Len < proof.MaxPrefixBits {
+		middle := r.middle(from, to, int(at.Len))
+		left, right := r.layOut(v, from, middle, at.Child(0)), r.layOut(v, middle, to, at.Child(1))
 		return r.digestOf(r.pair(r.given(&left.hash, left.keys), r.given(&right.hash, right.keys)))
 	}
 	r.circuit.reset()
-	r.groups, r.pieces, r.items = r.groups[:0], emptied(r.pieces), emptied(r.items)
-	for i := range leaves {
-		_, _, size := splitEntry(entries)
-		first := timeline{first: r.given(&leaves[i].Hash, one)}
-		r.items, entries = append(r.items, item{keyed{(*path)(leaves[i].Path[:]), first}, entries[:size]}), entries[size:]
-	}
-	r.cutGroups(r.items, at, at.Len)
+	r.groups, r.pieces = r.groups[:0], r.pieces[:0]
+	r.layGroups(v.Entries, from, to, at, at.Len)
 	r.run()
 	return r.digestOf(r.layPages(v, r.groups, at))
+}
+
+// middle is the first of some leaves that is in the right half of their subtree.
+func (r *layout) middle(from, to, depth int) int {
+	leaves, index, shift := r.leaves[from:to], depth>>3, 7-depth&7
+	if len(leaves) > 16 {
+		return from + sort.Search(len(leaves), func(i int) bool { return leaves[i].Path[index]>>shift&1 == 1 })
+	}
+	for i := range leaves { // with no branch to mispredict
+		to -= int(leaves[i].Path[index] >> shift & 1)
+	}
+	return to
+}
+
+func (r *layout) layGroups(entries []byte, from, to int, at proof.Prefix, pageDepth uint8) {
+	own := entries[r.starts[from]:r.starts[to]]
+	if !r.limits.isGroup(to-from, len(own), at) {
+		middle := r.middle(from, to, int(at.Len))
+		r.layGroups(entries, from, middle, at.Child(0), pageDepth)
+		r.layGroups(entries, middle, to, at.Child(1), pageDepth)
+		return
+	}
+	r.pieces = append(r.pieces, own)
+	r.addGroup(at, r.cellOf(from, to, int(at.Len)), 1, len(own), checksum(own), pageDepth)
+}
+
+func (r *layout) cellOf(from, to, depth int) cell {
+	switch to - from {
+	case 0:
+		return cell{}
+	case 1:
+		return r.given(&r.leaves[from].Hash, one)
+	}
+	middle := r.middle(from, to, depth)
+	return r.pair(r.cellOf(from, middle, depth+1), r.cellOf(middle, to, depth+1))
+}
+
+// isGroup reports that so many entries are not to be cut any further.
+func (l *limits) isGroup(count, bytes int, at proof.Prefix) bool {
+	return at.Len == proof.MaxPrefixBits || count <= l.groupEntries && (count <= 1 || bytes <= l.groupBytes)
 }
 
 func (c *circuit) digestOf(x cell) digest {
