@@ -173,6 +173,9 @@ type stateSize struct {
 // asked for in crumbs. The largest entry is left out, as it is as large in any prefix.
 func (z *stateSize) revise(chunk *proof.Chunk) {
 	const fairSampleBytes = minRequestBytes / 4
+	if expected := z.under(chunk.Prefix); expected > 4*minRequestBytes && math.Abs(float64(len(chunk.Entries)-expected)) < float64(expected)/8 {
+		return // which spares a walk of most chunks
+	}
 	depth, largest := int(chunk.Prefix.Len), largestEntryBytes(chunk)
 	z.entryBytes = cmp.Or(largest, z.entryBytes)
 	if sample := len(chunk.Entries) - largest; sample >= fairSampleBytes {
