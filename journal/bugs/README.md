@@ -794,6 +794,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3771](B3771-download-dropped-for-a-late-block.md) | A new node without room for two states drops its download if a block is 30 s late | fixed |
 | [B3790](B3790-retired-certificate-halts-without-the-record.md) | A retired key's certificate could halt a node that had lost its rules record | fixed |
 | [B3810](B3810-starved-sweep.md) | A node that was short of CPU let its sweep fall behind, and then waited for it | fixed |
+| [B3850](B3850-slow-head-holds-the-start.md) | A `--snapshot` server that dripped the file's first bytes held up the start without end | fixed |
 | [B3870](B3870-commits-queued-at-a-busy-leader.md) | A leader whose uplink and processors were both busy took 800 ms for each commit, and kept the lead | fixed |
 | [B3871](B3871-stuck-leader-never-stopped.md) | A member whose handover was stuck did not stop if it lost the lead, and could be elected again | fixed |
 | [B3910](B3910-pool-unsaved-after-refused-unwind.md) | A signer could lose waiting transactions when finality removed blocks that a refused unwind had saved | fixed |
