@@ -9,7 +9,7 @@ COPY . .
 RUN deploy/release "$VERSION" "$TARGETOS/$TARGETARCH" && mkdir /data
 
 FROM scratch
-COPY --from=build /src/dist/*/tessel /bin/tessel
+COPY --from=build /src/dist/*/tessel /src/dist/*/tessel-engine /src/dist/*/tessel-signer /bin/
 # The authorities that --forward and --snapshot need for an https URL.
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build --chown=65532:65532 /data /data

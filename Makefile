@@ -11,7 +11,7 @@ ONLY ?=
 help: ## list these commands
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "  make %-9s %s\n", $$1, $$2 }' Makefile
 
-build: ## build tessel and tessel-lab into bin/
+build: ## build the programs into bin/
 	go build -o bin/ ./cmd/...
 
 test: ## run the quick tests of PKG
