@@ -84,7 +84,7 @@ func (p *Proxy) post(ctx context.Context, batch []call, first any) (*replies, er
 		}
 	}).Stop()
 	var response *http.Response
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.cfg.HTTP, bytes.NewReader(encode(batch)))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.cfg.HTTP, bytes.NewReader(message{calls: batch, batch: true}.encode()))
 	if err == nil {
 		request.Header.Set("Content-Type", "application/json")
 		response, err = p.http.Do(request)

@@ -61,12 +61,13 @@ func (p *Proxy) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 		}
 	}()
 	go func() {
-		buffered := bufio.NewReaderSize(nil, markWithin)
 		s.eachMessage(ctx, upstream, func(from io.Reader) error {
 			if epoch := s.epoch.Load(); epoch != nil && epoch.hasEnded() {
 				return errCatchingUp
 			}
-			buffered.Reset(io.MultiReader(from)) // which may be read again after its end
+			buffered := readers.Get().(*bufio.Reader)
+			defer readers.Put(buffered)
+			buffered.Reset(struct{ io.Reader }{io.MultiReader(from)}) // which may be read again after its end, and whose WriteTo would allocate
 			if s.detour.owns(buffered) {
 				return s.detour.deliver(ctx, buffered)
 			}

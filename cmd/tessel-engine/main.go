@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -72,6 +73,8 @@ func (s *settings) Run(ctx context.Context, from *cli.Sources, stderr *cli.LogWr
 	if err != nil {
 		return from.Blame(fmt.Errorf("--api: %w", err), "")
 	}
+	// The heap is so small that it would be collected every few hundred reads. These bytes are never touched, so they take no memory.
+	defer runtime.KeepAlive(make([]byte, 32<<20))
 	wallets, monitors := instrument(follower, proxy)
 	running, ctx := errgroup.WithContext(ctx)
 	for _, port := range []struct {
