@@ -5,12 +5,16 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/coder/websocket"
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/tessel-network/tessel/api"
 )
 
 // slowAfter is how long the client may take over a read before it is asked whether it hangs.
@@ -35,14 +39,75 @@ func (p *Proxy) relay(ctx context.Context, batch ...call) (r *replies, _ error) 
 	if err == nil && slices.ContainsFunc(batch, call.usesFilter) { // whose changes a late refusal would lose
 		err = confirm()
 	}
-	if err == nil {
-		r, err = p.exchange(ctx, epoch.unmarked(batch))
+	for tries := 0; err == nil && r == nil; tries++ {
+		witness := p.witness.Load()
+		if witness == nil {
+			witness, err = p.newWitness(ctx)
+		}
+		if err == nil {
+			r, err = p.post(ctx, append([]call{*witness}, epoch.unmarked(batch)...), new(json.RawMessage))
+		}
+		if refusal, ok := errors.AsType[*ethereumError](err); ok && refusal.Code != api.ErrInvalidRequest.Code { // which is for a batch that is too long
+			if p.witness.CompareAndSwap(witness, nil); tries > 0 {
+				return nil, errClientDown
+			}
+			err = nil
+		}
 	}
 	if err == nil && (confirm() != nil || epoch.hasEnded()) {
 		r.close()
 		return nil, errCatchingUp
 	}
 	return r, err
+}
+
+// newWitness checks the client after it has made the filter, and so checks the process that has that.
+func (p *Proxy) newWitness(ctx context.Context) (*call, error) {
+	var id string
+	r, err := p.post(ctx, []call{newCall(newFilterMethod, map[string]any{"address": common.Address{}})}, &id)
+	if r.close(); err != nil {
+		return nil, err
+	} else if err := p.refusal(); err != nil {
+		return nil, err
+	}
+	witness := newCall("eth_getFilterChanges", id)
+	p.witness.Store(&witness)
+	return &witness, nil
+}
+
+// post sends a batch, and reads its first reply.
+func (p *Proxy) post(ctx context.Context, batch []call, first any) (*replies, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer time.AfterFunc(slowAfter, func() {
+		if p.refusal() != nil {
+			cancel()
+		}
+	}).Stop()
+	var response *http.Response
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.cfg.HTTP, bytes.NewReader(message{calls: batch, batch: true}.encode()))
+	if err == nil {
+		request.Header.Set("Content-Type", "application/json")
+		response, err = p.http.Do(request)
+	}
+	if err != nil {
+		cancel()
+		return nil, errClientDown
+	}
+	r := &replies{readers.Get().(*bufio.Reader), response.Body, cancel}
+	r.Reset(response.Body)
+	switch response.StatusCode {
+	case http.StatusOK:
+		err = r.decodeNext(first)
+	case http.StatusRequestEntityTooLarge:
+		err = errTooLarge
+	default:
+		err = errClientDown
+	}
+	if err != nil {
+		r.close()
+		return nil, err
+	}
+	return r, nil
 }
 
 // checkClient fails if a read would be refused.
@@ -118,52 +183,3 @@ func (r *replies) copyNext(to io.Writer) (size int, err error) {
 }
 
 var structural = [256]bool{'"': true, '\\': true, '{': true, '}': true}
-
-// exchange uses a WebSocket, which ends with the client's process. So the client is checked only after dialling.
-func (p *Proxy) exchange(ctx context.Context, batch []call) (_ *replies, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer time.AfterFunc(slowAfter, func() {
-		if p.refusal() != nil {
-			cancel()
-		}
-	}).Stop()
-	if len(batch) == 0 {
-		batch = []call{newCall("eth_chainId")}
-	}
-	for fresh := false; !fresh && err == nil; {
-		var conn *websocket.Conn
-		select {
-		case conn = <-p.idle:
-		default:
-			if conn, _, err = websocket.Dial(ctx, p.cfg.WebSocket, &websocket.DialOptions{HTTPClient: p.http}); err != nil {
-				continue
-			}
-			conn.SetReadLimit(-1)
-			fresh, err = true, p.refusal()
-		}
-		if err == nil && conn.Write(ctx, websocket.MessageText, message{calls: batch, batch: true}.encode()) == nil {
-			if _, body, err := conn.Reader(ctx); err == nil {
-				r := &replies{readers.Get().(*bufio.Reader), idleAgain{p, conn}, cancel}
-				r.Reset(io.MultiReader(body))
-				return r, nil
-			}
-		}
-		_ = conn.CloseNow()
-	}
-	cancel()
-	return nil, errClientDown
-}
-
-type idleAgain struct {
-	*Proxy
-	conn *websocket.Conn
-}
-
-func (i idleAgain) Close() error {
-	select {
-	case i.idle <- i.conn:
-		return nil
-	default:
-		return i.conn.CloseNow()
-	}
-}
