@@ -35,7 +35,10 @@ func (f *Follower) syncOrReplay(ctx context.Context, node api.Status, tip *block
 		return err
 	}
 	if !syncs && (head.number > 0 || tip.number == 0) {
-		if err := f.replay(ctx, node, tip); !errors.Is(err, api.ErrPruned) && !errors.Is(err, errTooOld) && !errors.Is(err, errNoState) {
+		err := f.replay(ctx, node, tip)
+		if _, refused := errors.AsType[rpc.Error](err); refused {
+			return fmt.Errorf("%w; if a reorg has gone below the state that the client fetched from its peers, delete its data so that it syncs again", err)
+		} else if !errors.Is(err, api.ErrPruned) && !errors.Is(err, errTooOld) && !errors.Is(err, errNoState) {
 			return err
 		}
 	}

@@ -19,7 +19,14 @@ type Epoch struct {
 
 func newEpoch() *Epoch { return &Epoch{fmt.Sprintf("%08x", rand.Uint32()), make(chan struct{})} }
 
-func (e Epoch) hasEnded() bool { return isClosed(e.ended) }
+func (e Epoch) hasEnded() bool {
+	select {
+	case <-e.ended:
+		return true
+	default:
+		return false
+	}
+}
 
 // Epoch returns the present one. Any goroutine may call it.
 func (f *Follower) Epoch() Epoch {

@@ -1,8 +1,10 @@
 package engineapi
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -26,7 +28,7 @@ import (
 )
 
 // fakeClient serves the same methods in each namespace.
-type fakeClient struct{}
+type fakeClient struct{ process *atomic.Int64 }
 
 type revert struct{ error }
 
@@ -54,8 +56,17 @@ func (fakeClient) GetTransactionCount(_ common.Address, at string) hexutil.Uint6
 	return map[string]hexutil.Uint64{"latest": 9, "pending": 10}[at]
 }
 
-func (fakeClient) NewFilter(any) string             { return "0xf1" }
-func (fakeClient) GetFilterChanges(string) []string { return []string{} }
+func (c fakeClient) NewFilter(any) string { return fmt.Sprint(c.process.Load()) }
+
+func (c fakeClient) GetFilterChanges(id string) error {
+	if id != c.NewFilter(nil) {
+		return errors.New("filter not found")
+	}
+	return nil
+}
+
+func (fakeClient) TraceCall() string { return "a trace" }
+func (fakeClient) SetHead() string   { return "moved" }
 
 func (fakeClient) Echo(value any) any { return value }
 
@@ -79,6 +90,7 @@ type proxyRig struct {
 	*Proxy
 	url        string
 	catchingUp atomic.Bool
+	restarts   atomic.Int64 // of the client
 	checks     atomic.Int64 // of readiness
 
 	mu        sync.Mutex
@@ -90,7 +102,8 @@ type proxyRig struct {
 
 func newProxyRig(t *testing.T) *proxyRig {
 	r, geth := new(proxyRig), rpc.NewServer()
-	err := errors.Join(geth.RegisterName("eth", fakeClient{}), geth.RegisterName("txpool", fakeClient{}), geth.RegisterName("admin", fakeClient{}))
+	geth.SetBatchLimits(maxBatchCalls, 0)
+	err := errors.Join(geth.RegisterName("eth", fakeClient{&r.restarts}), geth.RegisterName("debug", fakeClient{}), geth.RegisterName("txpool", fakeClient{}), geth.RegisterName("admin", fakeClient{}))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -191,6 +204,8 @@ func TestEachCallGoesToTheNodeOrToTheClientOrNowhere(t *testing.T) {
 		},
 		"a transaction with options": {callOf(sendMethod, `"0x01",{}`), []string{hash}, []byte{1}},
 		"the pool":                   {callOf("txpool_content", ""), []string{"-32601"}, nil},
+		"a trace":                    {callOf("debug_traceCall", ""), []string{"-32601"}, nil},
+		"pending, with an escape":    {callOf("eth_echo", `"p\u0065nding"`), []string{`"result":"latest"`}, nil},
 		"a transaction to fill in":   {callOf("eth_fillTransaction", ""), []string{"-32601"}, nil},
 		"a filter of the pool":       {callOf("eth_newPendingTransactionFilter", ""), []string{"-32601", `\"eth_newPendingTransactionFilter`}, nil},
 		"a subscription to the pool": {callOf("eth_subscribe", `"newPendingTransactions",true`), []string{"-32601", `\"eth_subscribe`}, nil},
@@ -334,6 +349,71 @@ func TestTheReadsOfABatchWithAPendingNonceGoToTheClientTogether(t *testing.T) {
 	reply, err := r.byHTTP(t, batchOf(maxBatchCalls-1, callOf("eth_chainId", ""), pendingNonceCall))
 	if len(parse([]byte(reply)).calls) != maxBatchCalls || strings.Count(reply, `"0x7"`) != maxBatchCalls-1 || r.checks.Load() > 3 {
 		t.Errorf("after %d checks of the client it got %.200s, %v", r.checks.Load(), reply, err)
+	}
+}
+
+func (r *proxyRig) expect(t *testing.T, message, want string) {
+	t.Helper()
+	for _, send := range []func(*testing.T, string) (string, error){r.byHTTP, r.byWebSocket} {
+		if reply, err := send(t, message); !strings.Contains(reply, want) {
+			t.Errorf("got %.200s, %v; want %s in it", reply, err, want)
+		}
+	}
+}
+
+func TestTheClientIsCheckedAgainOnlyAfterItHasRestarted(t *testing.T) {
+	r, read := newProxyRig(t), callOf("eth_chainId", "")
+	r.cfg.Admit = func() (func() error, error) { return func() error { return nil }, nil }
+	r.expect(t, read, "0x7")
+	r.catchingUp.Store(true)
+	r.expect(t, read, "0x7")
+	r.restarts.Add(1)
+	r.expect(t, read, "-32001")
+	r.catchingUp.Store(false)
+	r.restarts.Add(1)
+	r.expect(t, read, "0x7")
+}
+
+func TestAnAnswerIsWithheldIfTheNodeHasObjectedMeanwhile(t *testing.T) {
+	r := newProxyRig(t)
+	r.cfg.Admit = func() (func() error, error) { return func() error { return errCatchingUp }, nil }
+	for _, read := range []string{callOf("eth_chainId", ""), pendingNonceCall, callOf(newFilterMethod, "{}")} {
+		r.expect(t, read, "-32001")
+	}
+}
+
+func TestTheLongestBatchIsAnsweredThoughTheWitnessTakesAPlace(t *testing.T) {
+	reply, err := newProxyRig(t).byHTTP(t, batchOf(maxBatchCalls-1, callOf("eth_chainId", ""), callOf("eth_echo", `"last"`)))
+	if strings.Count(reply, `"0x7"`) != maxBatchCalls-1 || !strings.HasSuffix(reply, `"last"}]`) {
+		t.Errorf("got %.200s, %v", reply, err)
+	}
+}
+
+func TestRepliesAreCutApartWhereverTheirPartsEnd(t *testing.T) {
+	objects := []string{`{"a":"\\"}`, `{"b":{"\"}":[{}]}}`, `{}`}
+	for size := 1; size < 9; size++ {
+		var parts []io.Reader
+		for part := range slices.Chunk([]byte("[ "+strings.Join(objects, ",\n")+"]"), size) {
+			parts = append(parts, strings.NewReader(string(part)))
+		}
+		r := &replies{Reader: bufio.NewReader(io.MultiReader(parts...))}
+		for _, want := range objects {
+			var got strings.Builder
+			if n, err := r.copyNext(&got); got.String() != want || n != len(want) || err != nil {
+				t.Errorf("in parts of %d: got %s, %v; want %s", size, &got, err, want)
+			}
+		}
+	}
+}
+
+func TestAProviderMayServeTracesButNothingThatMovesTheClient(t *testing.T) {
+	r := newProxyRig(t)
+	r.served, _ = servedMethods([]string{"debug"})
+	r.expect(t, callOf("debug_traceCall", ""), "a trace")
+	r.expect(t, callOf("debug_setHead", ""), "-32601")
+	r.expect(t, callOf("eth_chainId", ""), "-32601")
+	if _, err := NewProxy(ProxyConfig{Namespaces: []string{"eth", "admin"}}); err == nil {
+		t.Error("admin was accepted")
 	}
 }
 

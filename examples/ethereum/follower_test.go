@@ -23,6 +23,7 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/eth/ethconfig"
 	"github.com/ethereum/go-ethereum/ethclient"
 	gethnode "github.com/ethereum/go-ethereum/node"
 	"github.com/ethereum/go-ethereum/params"
@@ -45,6 +46,8 @@ type provider struct {
 	secret           [32]byte // the follower's; geth's is zero
 	follower         *engineapi.Follower
 	stopFollower     func()
+	clientSync       bool
+	changes          []func(*gethnode.Config, *ethconfig.Config) // to geth's settings
 
 	mu  sync.Mutex
 	log bytes.Buffer
@@ -93,7 +96,7 @@ func newProviderWith(r *rig, scheme string) *provider {
 }
 
 func (p *provider) startGeth(name string, genesis *core.Genesis) {
-	geth, err := startGeth(filepath.Join(p.dir, name), genesis, [32]byte{}, p.scheme)
+	geth, err := startGeth(filepath.Join(p.dir, name), genesis, [32]byte{}, p.scheme, p.changes...)
 	p.check(err)
 	p.Cleanup(func() { geth.Close() })
 	p.geth, p.reader = geth, p.dial(geth.HTTPEndpoint())
@@ -111,7 +114,7 @@ func (p *provider) stopGeth() error {
 func (p *provider) startFollower() {
 	engine, err := engineapi.NewEngine(p.toEngine.url, p.secret)
 	p.check(err)
-	follower := &engineapi.Follower{Node: client.New(p.toNode.url), Engine: engine, Log: slog.New(slog.NewTextHandler(io.MultiWriter(p, p.Output()), nil))}
+	follower := &engineapi.Follower{Node: client.New(p.toNode.url), Engine: engine, ClientSync: p.clientSync, Log: slog.New(slog.NewTextHandler(io.MultiWriter(p, p.Output()), nil))}
 	ctx, cancel := context.WithCancel(p.Context())
 	var running sync.WaitGroup
 	running.Go(func() { follower.Run(ctx) })
