@@ -59,8 +59,10 @@ type RequeueConfig struct {
 // whenever its client is to go back, tries Build before it builds from the pool, and tells Forget what is final.
 // A member of a group also serves it by HTTP, to the other members alone. Signer does all that.
 type Requeue struct {
-	cfg    RequeueConfig
-	client Engine
+	cfg      RequeueConfig
+	client   Engine
+	toPool   batcher
+	toMember sync.Map // from a URL to a *batcher
 
 	admitting sync.RWMutex // is held by Unwind, so that no transaction enters the pool unsaved
 	gathering sync.Mutex
@@ -81,7 +83,9 @@ func OpenRequeue(cfg RequeueConfig) (*Requeue, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Requeue{cfg: cfg, client: Engine{cfg.Client}, saved: file.Blocks, final: file.Final}, nil
+	q := &Requeue{cfg: cfg, client: Engine{cfg.Client}, saved: file.Blocks, final: file.Final}
+	q.toPool.send = q.putInPool
+	return q, nil
 }
 
 // Accept succeeds once a majority of the members have a transaction in their pools. A repeat succeeds too.
@@ -114,7 +118,7 @@ func (q *Requeue) admit(ctx context.Context, raw []byte) (saved bool, _ error) {
 			}
 		}
 	}
-	return false, q.putInPool(ctx, raw)
+	return false, q.toPool.pass(ctx, poolCall{Transaction: raw})
 }
 
 func (e Engine) nonceOf(ctx context.Context, sender common.Address) (uint64, error) {
@@ -123,12 +127,22 @@ func (e Engine) nonceOf(ctx context.Context, sender common.Address) (uint64, err
 	return uint64(nonce), err
 }
 
-func (q *Requeue) putInPool(ctx context.Context, raw []byte) error {
-	err := q.cfg.Client.CallContext(ctx, nil, sendMethod, hexutil.Bytes(raw))
-	if says(err, alreadyKnown) {
-		return nil
+// putInPool gives the client's verdict on each transaction.
+func (q *Requeue) putInPool(calls []poolCall) (verdicts []error, _ error) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	batch := make([]rpc.BatchElem, len(calls))
+	for i, call := range calls {
+		batch[i] = rpc.BatchElem{Method: sendMethod, Args: []any{hexutil.Bytes(call.Transaction)}, Result: new(common.Hash)}
 	}
-	return err
+	err := q.cfg.Client.BatchCallContext(ctx, batch)
+	for _, answered := range batch {
+		if says(answered.Error, alreadyKnown) {
+			answered.Error = nil
+		}
+		verdicts = append(verdicts, answered.Error)
+	}
+	return verdicts, err
 }
 
 // Unwind calls unwind once a majority has saved the transactions of the client's blocks above a number, and those of its

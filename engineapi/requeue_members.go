@@ -43,11 +43,6 @@ type poolCall struct {
 	Transaction []byte
 }
 
-func (c poolCall) encode() []byte {
-	encoded, _ := rlp.EncodeToBytes(c) // which cannot fail for these types
-	return encoded
-}
-
 // ServeHTTP answers the other members. It trusts whoever calls.
 func (q *Requeue) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(r.Body)
@@ -64,17 +59,7 @@ func (q *Requeue) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (q *Requeue) answer(ctx context.Context, request string, body []byte) ([]byte, error) {
 	switch request {
 	case transactionPath:
-		var copied poolCall
-		if err := rlp.DecodeBytes(body, &copied); err != nil {
-			return nil, err
-		}
-		// A block, or a later version, may have overtaken the copy.
-		if err := q.putInPool(ctx, copied.Transaction); err != nil && !says(err, nonceTooLow) && !says(err, outbid) {
-			return nil, err
-		} else if q.lead().Term > copied.Term {
-			return nil, errors.New("a later leader has been elected")
-		}
-		return nil, nil
+		return q.takeCopies(body)
 	case poolPath:
 		var asked poolCall
 		if err := rlp.DecodeBytes(body, &asked); err != nil {
@@ -91,6 +76,40 @@ func (q *Requeue) answer(ctx context.Context, request string, body []byte) ([]by
 		return q.merge(body)
 	}
 	return nil, errors.New("no such request")
+}
+
+// takeCopies says of each transaction whether this member counts as holding it.
+func (q *Requeue) takeCopies(encoded []byte) ([]byte, error) {
+	var copies []poolCall
+	if err := rlp.DecodeBytes(encoded, &copies); err != nil {
+		return nil, err
+	}
+	verdicts, err := q.putInPool(copies)
+	if err != nil {
+		return nil, err
+	}
+	held, term := make([]bool, len(copies)), q.lead().Term
+	for i, err := range verdicts { // a block, or a later version, may have overtaken a copy
+		held[i] = (err == nil || says(err, nonceTooLow) || says(err, outbid)) && term <= copies[i].Term
+	}
+	return rlp.EncodeToBytes(held)
+}
+
+func (q *Requeue) copyTo(url string) *batcher {
+	b, _ := q.toMember.LoadOrStore(url, &batcher{send: func(copies []poolCall) (verdicts []error, _ error) {
+		ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
+		defer cancel()
+		var held []bool
+		reply, err := q.postToMember(ctx, url+transactionPath, copies)
+		if err != nil || rlp.DecodeBytes(reply, &held) != nil || len(held) != len(copies) {
+			return nil, errNotCopied
+		}
+		for _, isHeld := range held {
+			verdicts = append(verdicts, map[bool]error{false: errNotCopied}[isHeld])
+		}
+		return verdicts, nil
+	}})
+	return b.(*batcher)
 }
 
 // merge saves the blocks in another member's holdings, and returns this one's.
@@ -133,7 +152,7 @@ func (q *Requeue) Gather(ctx context.Context) error {
 	var theirs [][]byte
 	err := q.withMajority(ctx, func(ctx context.Context, url string) error {
 		var pool [][]byte
-		encoded, err := q.postToMember(ctx, url+poolPath, poolCall{Term: lead.Term}.encode())
+		encoded, err := q.postToMember(ctx, url+poolPath, poolCall{Term: lead.Term})
 		if err == nil {
 			err = errors.Join(rlp.DecodeBytes(encoded, &pool), q.exchangeWith(ctx, url))
 		}
@@ -179,12 +198,16 @@ func (q *Requeue) fillPool(ctx context.Context, raws [][]byte) error {
 	if err != nil {
 		return err
 	}
+	var offered []func() error
 	for _, raw := range raws {
 		if known[string(raw)] {
 			continue
 		}
 		known[string(raw)] = true
-		if err := q.putInPool(ctx, raw); err != nil && !isRefusal(err) {
+		offered = append(offered, q.toPool.add(ctx, poolCall{Transaction: raw}))
+	}
+	for _, verdict := range offered {
+		if err := verdict(); err != nil && !isRefusal(err) {
 			return err
 		}
 	}
@@ -233,12 +256,12 @@ func (q *Requeue) exchangeWith(ctx context.Context, url string) error {
 	if err != nil {
 		return err
 	}
-	theirs, err := q.postToMember(ctx, url+removedPath, ours)
+	theirs, err := q.postToMember(ctx, url+removedPath, rlp.RawValue(ours))
 	if err != nil {
 		return err
 	}
 	if ours, err = q.merge(theirs); err == nil {
-		_, err = q.postToMember(ctx, url+removedPath, ours)
+		_, err = q.postToMember(ctx, url+removedPath, rlp.RawValue(ours))
 	}
 	return err
 }
@@ -248,7 +271,6 @@ func (q *Requeue) copyToMajority(term uint64, raw []byte) error {
 	if q.lead().Term != term { // so the next leader may have read this pool already
 		return errNotCopied
 	}
-	call := poolCall{term, raw}.encode()
 	needed, answered := context.WithCancel(context.Background())
 	defer answered()
 	others := q.cfg.Others()
@@ -258,7 +280,7 @@ func (q *Requeue) copyToMajority(term uint64, raw []byte) error {
 			ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
 			defer cancel()
 			for { // since a member that is a block behind may not yet see the sender's money
-				_, err := q.postToMember(ctx, url+transactionPath, call)
+				err := q.copyTo(url).pass(ctx, poolCall{term, raw})
 				if err != nil {
 					sleep(needed, firstPause)
 				}
@@ -279,7 +301,8 @@ func (q *Requeue) copyToMajority(term uint64, raw []byte) error {
 	return nil
 }
 
-func (q *Requeue) postToMember(ctx context.Context, url string, body []byte) ([]byte, error) {
+func (q *Requeue) postToMember(ctx context.Context, url string, value any) ([]byte, error) {
+	body, _ := rlp.EncodeToBytes(value) // which cannot fail for these types
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

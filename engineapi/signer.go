@@ -91,7 +91,7 @@ type Signer struct {
 
 // Dial takes the HTTP URL of a client's JSON-RPC. It connects when it is first used, and keeps enough connections for many callers.
 func Dial(url string) (*rpc.Client, error) {
-	transport := &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: callTimeout, ForceAttemptHTTP2: true}
+	transport := &http.Transport{MaxIdleConnsPerHost: idleConnections, IdleConnTimeout: callTimeout, ForceAttemptHTTP2: true, DisableCompression: true} // or geth would compress every answer
 	return rpc.DialOptions(context.Background(), url, rpc.WithHTTPClient(&http.Client{Transport: transport}))
 }
 
