@@ -208,7 +208,7 @@ func (e *evm) startNode(ctx context.Context, site int, inboxes []string) error {
 	command := []string{"tessel", "node", "--genesis", e.dir.path("genesis.json"), "--datadir", e.dir.path("nodes", name), "--history", "all", "--memory", fmt.Sprint(leastNodeMiB, "MiB"),
 		"--listen", fmt.Sprintf("/ip4/%s/udp/%d/quic-v1", e.ports.ip(site), e.portOf(site, peerPort)), "--allow-net", loopback, "--rpc", e.at(site, rpcPort)}
 	if site == 0 {
-		command = append(command, "--trusted-proxy", "127.0.0.1/32", "--forward", strings.Join(inboxes, ","))
+		command = append(command, "--trusted-proxy", "127.0.0.1/32", "--forward-rate", "50000", "--forward", strings.Join(inboxes, ","))
 	} else {
 		command = append(command, "--submit", e.at(site, submitPort), "--bootstrap", strings.Join(e.bootstrap, ","))
 	}
