@@ -59,6 +59,8 @@ func bodyOf(built *engine.ExecutionPayloadEnvelope, beaconRoot *common.Hash) (bo
 
 // timeAt is the timestamp of the head's Ethereum block.
 func (b *builder) timeAt(ctx context.Context) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, promptTimeout)
+	defer cancel()
 	var parent struct{ Timestamp hexutil.Uint64 }
 	err := b.engine.call(ctx, &parent, "eth_getBlockByNumber", rpc.BlockNumber(b.at.number), false)
 	return time.Unix(int64(parent.Timestamp), 0), err
@@ -67,12 +69,15 @@ func (b *builder) timeAt(ctx context.Context) (time.Time, error) {
 // build returns a child of the head that fits in a Tessel block, and that the client has found valid.
 //
 // testing_buildBlockV1 answers once the block is filled. engine_getPayload gives an empty one until then, and does not say which it is.
-func (b *builder) build(ctx context.Context, timestamp uint64, feeRecipient common.Address) (body, error) {
-	attributes := engine.PayloadAttributes{Timestamp: timestamp, SuggestedFeeRecipient: feeRecipient, Withdrawals: []*types.Withdrawal{}, BeaconRoot: new(common.Hash)}
+//
+// A block of removed transactions has the time at which it was due. So those follow each other at once, until they have caught up with the clock.
+func (b *builder) build(ctx context.Context, due, now uint64, feeRecipient common.Address) (body, error) {
+	attributes := engine.PayloadAttributes{Timestamp: min(due, now), SuggestedFeeRecipient: feeRecipient, Withdrawals: []*types.Withdrawal{}, BeaconRoot: new(common.Hash)}
 	rand.Read(attributes.Random[:])
 	built, err := b.requeue.Build(ctx, b.at.hash, attributes, chain.MaxPayloadBytes)
 	trial := trial{b.public, b.at.hash, attributes}
 	if err == nil && built == nil {
+		trial.attributes.Timestamp = now
 		built, err = trial.buildOf(ctx, nil)
 	}
 	for err == nil {

@@ -3,6 +3,8 @@ package engineapi
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rpc"
 )
 
 // maxDropped is how many transactions one block may find that it cannot execute. Each takes up to a dozen trial builds.
@@ -187,14 +190,27 @@ func (q *Requeue) returnToPool(ctx context.Context, waiting *backlog, trial tria
 }
 
 // noncesOf gives the nonce that each sender has at the client's head.
-func (e Engine) noncesOf(ctx context.Context, some []*removedTransaction) (_ map[common.Address]uint64, err error) {
+func (e Engine) noncesOf(ctx context.Context, some []*removedTransaction) (map[common.Address]uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	nonces := map[common.Address]uint64{}
 	for _, t := range some {
-		if _, known := nonces[t.sender]; !known && err == nil {
-			nonces[t.sender], err = e.nonceOf(ctx, t.sender)
+		nonces[t.sender] = 0
+	}
+	for senders := range slices.Chunk(slices.Collect(maps.Keys(nonces)), maxBatchCount) {
+		batch, answers := make([]rpc.BatchElem, len(senders)), make([]hexutil.Uint64, len(senders))
+		for i, sender := range senders {
+			batch[i] = rpc.BatchElem{Method: nonceMethod, Args: []any{sender, rpc.LatestBlockNumber}, Result: &answers[i]}
+		}
+		err := e.rpc.BatchCallContext(ctx, batch)
+		for i, sender := range senders {
+			nonces[sender], err = uint64(answers[i]), cmp.Or(err, batch[i].Error)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("asking the execution client for nonces: %w", err)
 		}
 	}
-	return nonces, err
+	return nonces, nil
 }
 
 // trial builds blocks on one parent, of just the transactions that it is given.

@@ -32,8 +32,8 @@ import (
 const (
 	// leadPeriod is the longest that a leader goes without checking its client, and so how soon another takes over if that dies.
 	leadPeriod = 200 * time.Millisecond
-	// passTimeout is how long a leader that is told to stop tries to hand over.
-	passTimeout = 3 * time.Second
+	// promptTimeout is for a call that executes nothing, and for a handover. One that hangs must not hold up a chain that another member could build.
+	promptTimeout = 3 * time.Second
 
 	// A signer's directory has one of these two, which is what `tessel group --dir` takes.
 	groupDir, journalDir = "group", "journal"
@@ -104,6 +104,11 @@ func OpenSigner(cfg SignerConfig) (_ *Signer, err error) {
 			err = errors.Join(err, s.Close())
 		}
 	}()
+	if cfg.Group != nil {
+		if s.members, err = newMembers(*cfg.Group); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrSignerConfig, err)
+		}
+	}
 	if err := s.lockDir(); err != nil {
 		return nil, err
 	}
@@ -142,9 +147,6 @@ func (s *Signer) lockDir() error {
 func (s *Signer) joinGroup() (err error) {
 	cfg := *s.cfg.Group
 	cfg.Genesis, cfg.Dir, cfg.Log = s.cfg.Genesis, filepath.Join(s.cfg.Dir, groupDir), s.cfg.Log
-	if s.members, err = newMembers(cfg); err != nil {
-		return fmt.Errorf("%w: %w", ErrSignerConfig, err)
-	}
 	if s.member, err = group.Open(cfg); err == nil {
 		s.closers = append(s.closers, s.member)
 	}
@@ -231,7 +233,7 @@ func (s *Signer) sequence(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}
-	passing, cancel := context.WithTimeout(context.WithoutCancel(ctx), passTimeout)
+	passing, cancel := context.WithTimeout(context.WithoutCancel(ctx), promptTimeout)
 	defer cancel()
 	_ = s.sequencer.PassLead(passing) // or else the others elect a leader, a little later
 	return nil
@@ -268,7 +270,7 @@ func (s *Signer) buildStep(ctx context.Context) (time.Duration, error) {
 	}
 	began := time.Now()
 	block := s.sequencer.Begin(ctx, began)
-	items, err := b.build(ctx, uint64(max(parent.Unix()+1, began.Unix())), s.cfg.FeeRecipient)
+	items, err := b.build(ctx, uint64(parent.Add(s.cfg.Interval).Unix()), uint64(max(parent.Unix()+1, began.Unix())), s.cfg.FeeRecipient)
 	if err != nil {
 		return 0, b.failed(err)
 	}

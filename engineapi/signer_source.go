@@ -26,7 +26,7 @@ type copied struct {
 func (s *Signer) copyStep(ctx context.Context) (time.Duration, error) {
 	source, head := Engine{rpc: s.cfg.Source}, s.sequencer.Head()
 	number := s.numberAt(head.Height + 1)
-	asking, cancel := context.WithTimeout(ctx, passTimeout)
+	asking, cancel := context.WithTimeout(ctx, promptTimeout)
 	defer cancel()
 	var latest hexutil.Uint64
 	if err := source.call(asking, &latest, "eth_blockNumber"); err != nil || uint64(latest) < number {

@@ -2,13 +2,9 @@ package main
 
 import (
 	"context"
-	"crypto"
-	"crypto/ed25519"
-	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/engineapi"
 	"github.com/tessel-network/tessel/internal/cli"
@@ -37,7 +33,7 @@ func (c *finalizeCommand) Run(ctx context.Context, from *cli.Sources, stderr *cl
 	if err != nil {
 		return from.Blame(err, "")
 	}
-	keys, err := c.keys()
+	keys, err := c.keys(genesis, genesis.FinalityKey)
 	if err != nil {
 		return from.Blame(err, "")
 	}
@@ -46,7 +42,7 @@ func (c *finalizeCommand) Run(ctx context.Context, from *cli.Sources, stderr *cl
 		return from.Blame(err, "")
 	}
 	f := &engineapi.Finalizer{Source: source, Node: client.New(c.Node.String()), Trail: c.Trail, Log: log,
-		Watcher: seal.Watcher{Network: genesis.Network(), Key: keyOf(genesis.FinalityKey, keys()), Keys: keys, Settler: group.At(c.Signers), Dir: c.Dir}}
+		Watcher: seal.Watcher{Network: genesis.Network(), Key: keys()[0], Keys: keys, Settler: group.At(c.Signers), Dir: c.Dir}}
 	certified := prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tessel_signer_certified_height", Help: "The highest block that the node knows to be final."},
 		func() float64 { return float64(f.Certified()) })
 	if err := c.monitor(ctx, f.Ready, certified); err != nil {
@@ -54,9 +50,4 @@ func (c *finalizeCommand) Run(ctx context.Context, from *cli.Sources, stderr *cl
 	}
 	log.Info("started", "dir", c.Dir, "node", f.Node)
 	return f.Run(ctx)
-}
-
-// keyOf is the one of some keys that the genesis names, or else any. The watcher changes to the one of a later rules record.
-func keyOf(public chain.Bytes, keys []crypto.Signer) crypto.Signer {
-	return keys[max(0, slices.IndexFunc(keys, func(key crypto.Signer) bool { return ed25519.PublicKey(public).Equal(key.Public()) }))]
 }

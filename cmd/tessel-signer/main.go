@@ -5,10 +5,12 @@ package main
 import (
 	"context"
 	"crypto"
+	"crypto/ed25519"
 	"fmt"
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -16,8 +18,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/engineapi"
 	"github.com/tessel-network/tessel/internal/cli"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/seal"
 )
 
@@ -39,7 +43,7 @@ var program = cli.Program{
 		{Causes: []error{syscall.EWOULDBLOCK}, Code: cli.ExitInUse}, // of a directory's lock
 		{Causes: []error{engineapi.ErrMismatch}, Code: cli.ExitSettings, Advice: "Check that --from is a client of this chain, and see docs/ethereum-chain.md."},
 	},
-	SettingsErrors: []error{engineapi.ErrSignerConfig},
+	SettingsErrors: []error{engineapi.ErrSignerConfig, statedb.ErrFormat, statedb.ErrOtherChain},
 }
 
 func main() { program.Main(new(commands)) }
@@ -58,14 +62,22 @@ type service struct {
 	Metrics string `placeholder:"HOST:PORT" help:"A port that serves /metrics, /livez and /readyz."`
 }
 
-func (s service) keys() (func() []crypto.Signer, error) {
+// keys lists those of --keys, beginning with one that the genesis names, if any. Only a rules record can make another count.
+func (s service) keys(genesis *chain.Genesis, named ...chain.Bytes) (func() []crypto.Signer, error) {
+	isNamed := func(key crypto.Signer) bool {
+		return slices.ContainsFunc(named, func(public chain.Bytes) bool { return ed25519.PublicKey(public).Equal(key.Public()) })
+	}
 	keys := seal.KeysIn(s.Keys)
+	found := keys()
+	first := slices.IndexFunc(found, isNamed)
 	if _, err := os.ReadDir(s.Keys); err != nil {
 		return nil, fmt.Errorf("--keys must be a directory: %w", err)
-	} else if len(keys()) == 0 {
+	} else if len(found) == 0 {
 		return nil, fmt.Errorf("--keys %s holds no key that this user can read; make one with `tessel keygen`", s.Keys)
+	} else if first < 0 && genesis.Rules == nil {
+		return nil, fmt.Errorf("--keys %s holds none of the keys that the genesis lists for this work", s.Keys)
 	}
-	return keys, nil
+	return func() []crypto.Signer { return append([]crypto.Signer{found[max(first, 0)]}, keys()...) }, nil
 }
 
 // monitor serves until ctx ends.

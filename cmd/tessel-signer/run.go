@@ -99,7 +99,12 @@ func (c *runCommand) config() (cfg engineapi.SignerConfig, err error) {
 		AllowIsolated: c.AllowIsolated, Overrule: c.Overrule}
 	if cfg.Genesis, err = cli.ReadGenesis(c.Genesis); err != nil {
 		return cfg, err
-	} else if cfg.Keys, err = c.keys(); err != nil {
+	}
+	var named []chain.Bytes
+	for _, listed := range cfg.Genesis.Sequencers {
+		named = append(named, listed.PublicKey)
+	}
+	if cfg.Keys, err = c.keys(cfg.Genesis, named...); err != nil {
 		return cfg, err
 	}
 	if !c.Alone {

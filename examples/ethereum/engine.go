@@ -22,6 +22,7 @@ import (
 	"github.com/ethereum/go-ethereum/eth"
 	"github.com/ethereum/go-ethereum/eth/catalyst"
 	"github.com/ethereum/go-ethereum/eth/ethconfig"
+	"github.com/ethereum/go-ethereum/eth/filters"
 	"github.com/ethereum/go-ethereum/eth/tracers"
 	"github.com/ethereum/go-ethereum/ethdb"
 	gethnode "github.com/ethereum/go-ethereum/node"
@@ -211,4 +212,9 @@ func (e *engine) writes(block *types.Block) ([]chain.Write, error) {
 	// The genesis state is written under no fork's rules.
 	slotsAreHashed := block.NumberU64() == 0 || !e.chain.Config().IsCancun(block.Number(), block.Time())
 	return writesOf(update, slotsAreHashed)
+}
+
+// serveLogs adds eth_getLogs, filters and subscriptions.
+func serveLogs(stack *gethnode.Node, backend *eth.Ethereum) {
+	stack.RegisterAPIs([]rpc.API{{Namespace: "eth", Service: filters.NewFilterAPI(filters.NewFilterSystem(backend.APIBackend, filters.Config{}))}})
 }

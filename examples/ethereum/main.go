@@ -1,6 +1,6 @@
 // Command ethereum runs an Ethereum rollup on Tessel, on this machine. go-ethereum
-// executes transactions at the signers, nodes that execute nothing answer Ethereum's
-// state queries, and geths that follow those nodes serve wallets. README.md walks through it.
+// executes transactions at the signers, and nodes that execute nothing answer Ethereum's
+// state queries. README.md walks through it.
 package main
 
 import (
@@ -37,15 +37,14 @@ var (
 )
 
 type options struct {
-	nodes, followers, port int
-	interval               time.Duration
+	nodes, port int
+	interval    time.Duration
 }
 
 func main() {
 	var o options
 	flag.IntVar(&o.nodes, "nodes", 3, "how many nodes to start besides the signers'")
-	flag.IntVar(&o.followers, "followers", 2, "how many geths follow those nodes")
-	flag.IntVar(&o.port, "port", 8545, "the sequencer's Ethereum JSON-RPC port; the nodes' gateways and then the followers take those after it")
+	flag.IntVar(&o.port, "port", 8545, "the sequencer's Ethereum JSON-RPC port; the nodes' gateways take those after it")
 	flag.DurationVar(&o.interval, "interval", 2*time.Second, "the time between blocks")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
@@ -75,11 +74,6 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.close()) }()
-	for i := range o.followers {
-		if err := n.addFollower(ctx, fmt.Sprint("follower", i), n.nodes[i%len(n.nodes)].RPCURL(), portAfter(o.port, 1+len(n.nodes)+i)); err != nil {
-			return err
-		}
-	}
 
 	// Until now go-ethereum would only have warned that it is new and has no peers.
 	log.SetDefault(log.NewLogger(log.NewTerminalHandlerWithLevel(os.Stderr, log.LevelWarn, false)))
@@ -110,9 +104,6 @@ func (n *network) describe(out io.Writer, interval time.Duration) error {
 	fmt.Fprintf(out, "  sequencer   %s  go-ethereum, at whichever of three signers leads\n", sequencer)
 	for i, url := range n.gateways {
 		fmt.Fprintf(out, "  node %-5d  %s  executes nothing; its status page is at %s\n", i, url, n.nodes[i].RPCURL())
-	}
-	for i, url := range n.followers {
-		fmt.Fprintf(out, "  follower %d  %s  for wallets, also by WebSocket: a geth that follows node %d\n", i, url, i%len(n.nodes))
 	}
 	const curl = `  curl -s %s -H content-type:application/json -d '{"jsonrpc":"2.0","id":1,"method":"%s","params":[%s]}'` + "\n"
 	const payee = `"0x000000000000000000000000000000000000bEEF"`

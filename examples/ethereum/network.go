@@ -23,7 +23,7 @@ import (
 
 const loopback = "127.0.0.1"
 
-// network is three signers, some nodes and some following geths, all in this process. They share nothing,
+// network is three signers and some nodes, all in this process. They share nothing,
 // and reach each other through sockets.
 type network struct {
 	dir       string
@@ -35,7 +35,6 @@ type network struct {
 	front     string   // the URL at which the leader's engine answers
 	nodes     []*node.Node
 	gateways  []string // the URL of each node's
-	followers []string // the URLs at which they answer wallets
 	closers   []func() error
 }
 

@@ -77,7 +77,7 @@ func allLanes(bin string) (*lanes, error) {
 	l.add(&job{name: "plain/go-test", realClock: true, cores: 4, uses: []string{"."}, needs: []*job{full.compile(".")}, target: "./...", command: []string{"go", "test", "-count=1", "-vet=off", "./..."}})
 	l.addSwarms(full.program)
 	l.addScripts(full.program)
-	l.addWallets()
+	l.addEVM()
 	return l, err
 }
 
@@ -228,10 +228,11 @@ func (l *lanes) addScripts(compiled *job) {
 	}
 }
 
-func (l *lanes) addWallets() {
-	const module = "examples/ethereum"
-	program := l.bin + "/ethereum"
-	needs := []*job{l.install, l.full.link("ethereum", module, ".", "build", "-o", program)}
-	l.add(&job{name: "script/wallets", realClock: true, network: true, needs: needs, uses: []string{".ci/wallets", module}, command: []string{".ci/wallets", program}})
-	l.full.compile(module).needs = []*job{l.full.compile(".")} // or both would compile go-ethereum
+func (l *lanes) addEVM() {
+	programs := build("evm", []*job{l.install, l.full.program}, ".ci/evm", l.bin+"/evm")
+	for _, name := range []string{"guide", "signer", "wallets"} {
+		uses := []string{".ci/evm", "e2e/evm", "docs/ethereum-chain.md", "cmd/tessel-signer", "cmd/tessel-engine"}
+		l.add(&job{name: "script/evm-" + name, realClock: true, network: true, needs: []*job{programs}, uses: uses, command: append(slices.Clip(programs.command), name)})
+	}
+	l.full.compile("examples/ethereum").needs = []*job{l.full.compile(".")} // or both would compile go-ethereum
 }

@@ -1,13 +1,14 @@
-// Wallets use a follower alone. The sequencer's port is called only to cause trouble.
+// viem and ethers, as they come, use a provider through a reorg and a failover.
 import assert from 'node:assert/strict'
 import { after, before, describe, it } from 'node:test'
+import { call, run, startDevnet, until } from './devnet.js'
 import { withEthers, withViem } from './libraries.js'
-import { call, startRollup, until } from './rollup.js'
 
-const rollup = await startRollup('400ms')
-after(() => rollup.stop())
+const net = await startDevnet()
+const { url } = net
+after(() => net.stop())
 
-function describeWallet (name, open, url, failover) {
+function describeWallet (name, open, failure, fail) {
   describe(name, { timeout: 300_000 }, () => {
     let wallet
     const heads = []
@@ -44,10 +45,7 @@ function describeWallet (name, open, url, failover) {
     it('sees a reorg, after which its transaction is in another block', async () => {
       const sent = await set(3n)
       const announced = heads.length
-      await until(async () => {
-        await call(rollup.sequencer[0], 'dev_reorg', await call(rollup.sequencer[0], 'eth_blockNumber') - sent.number + 1)
-        return (await call(rollup.sequencer[0], 'eth_getBlockByNumber', '0x' + sent.number.toString(16), false)).hash !== sent.blockHash
-      })
+      await run('tessel-signer', 'unwind', sent.number - 1, '--dir', net.processes.signer1.datadir)
       await until(() => heads.some((number, i) => i >= announced && number <= heads[i - 1]))
       await until(async () => (await wallet.receipt(sent.hash)).blockHash !== sent.blockHash)
       assert.equal(await wallet.get(), 3n)
@@ -63,13 +61,14 @@ function describeWallet (name, open, url, failover) {
       for (const hash of hashes) assert((await wallet.receipt(hash)).succeeded)
     })
 
-    it(`sends straight after ${failover}`, async () => {
-      await call(rollup.sequencer[0], failover)
+    it(`sends straight after ${failure}`, async () => {
+      await net.recovered()
+      await fail()
       await set(4n)
       assert.deepEqual(await wallet.logs(), [1n, 2n, 3n, 4n])
     })
   })
 }
 
-describeWallet('ethers', withEthers, rollup.follower[0], 'dev_handover')
-describeWallet('viem', withViem, rollup.follower[1], 'dev_crash')
+describeWallet('ethers', withEthers, 'a handover', () => run('tessel', 'group', 'handover', '--dir', net.processes.signer1.datadir + '/group'))
+describeWallet('viem', withViem, "the leader's death", async () => net.kill('signer' + await net.leader()))

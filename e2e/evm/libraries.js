@@ -2,7 +2,7 @@
 import * as ethers from 'ethers'
 import * as viem from 'viem'
 import { privateKeyToAccount } from 'viem/accounts'
-import { faucetKey } from './rollup.js'
+import { faucetKey } from './devnet.js'
 
 const abi = viem.parseAbi(['function get() view returns (uint256)', 'function set(uint256 value)', 'event Set(uint256 value)'])
 

@@ -1,0 +1,163 @@
+// What an operator does with tessel-signer, apart from the failures of the storm.
+import assert from 'node:assert/strict'
+import { once } from 'node:events'
+import fs from 'node:fs'
+import http from 'node:http'
+import https from 'node:https'
+import { after, before, describe, it } from 'node:test'
+import { keccak256, toHex } from 'viem'
+import { privateKeyToAccount } from 'viem/accounts'
+import { call, callWith, faucetKey, isReady, run, startDevnet, until } from './devnet.js'
+
+const faucet = privateKeyToAccount(faucetKey)
+let net, nonce
+
+const at = name => `${net.dir}/${name}`
+const flagOf = (name, flag) => net.processes[name].command[net.processes[name].command.indexOf(flag) + 1]
+const head = async (url = net.url) => Number(await until(() => call(url, 'eth_blockNumber')))
+const hashAt = async (number, url = net.url) => (await call(url, 'eth_getBlockByNumber', toHex(number), false))?.hash
+const statusOf = async name => JSON.parse(await run('tessel', 'status', '--datadir', at('nodes/' + name), '--json'))
+const receipt = hash => until(() => call(net.url, 'eth_getTransactionReceipt', hash))
+const failureOf = command => run(...command).then(() => assert.fail('it has succeeded'), error => error)
+
+async function pay (fields) {
+  const raw = await faucet.signTransaction({ chainId: 1337, nonce: nonce++, to: faucet.address, gas: 21_000n, maxFeePerGas: 10n ** 11n, maxPriorityFeePerGas: 1n, ...fields })
+  await until(() => call(net.url, 'eth_sendRawTransaction', raw))
+  return keccak256(raw)
+}
+
+function onDevnet (...flags) {
+  before(async () => { [net, nonce] = [await startDevnet('--finality-lag', 10_000, ...flags), 0] })
+  after(() => net.stop(process.env.KEEP))
+}
+
+describe('a group', () => {
+  onDevnet()
+
+  it('builds a block again with fewer transactions if it would pass 1 MiB, and loses none', async () => {
+    const large = { data: '0x' + '00'.repeat(120_000), gas: 1_300_000n }
+    const hashes = []
+    nonce++ // so that all wait for the first, and are ready at once
+    for (let i = 0; i < 12; i++) hashes.push(await pay(large))
+    await pay({ nonce: 0 })
+    nonce--
+    const numbers = await Promise.all(hashes.map(async hash => (await receipt(hash)).blockNumber))
+    assert.equal(numbers.filter(number => number === numbers[0]).length, 8)
+  })
+
+  it("keeps what has been accepted though the leader's geth crashes, and the lead then returns to it", async () => {
+    await net.recovered()
+    nonce++
+    const waiting = await pay() // which no block can take yet
+    const leader = await net.leader()
+    await net.kill('geth' + leader)
+    net.start('geth' + leader)
+    await until(() => isReady(net.processes['signer' + leader].rpc).then(ready => ready && call(net.processes['geth' + leader].rpc, 'eth_chainId')))
+    await until(() => run('tessel', 'group', 'handover', flagOf('signer1', '--member').split(',')[leader - 1].split('@')[1], '--dir', at('signers/signer1/group')))
+    await pay({ nonce: --nonce - 1 })
+    await receipt(waiting)
+  })
+
+  it('changes its key by a rules record, with no restart', async () => {
+    const from = await head() + 10
+    await run('tessel', 'keygen', at('keys/sequencer/second.key'))
+    fs.writeFileSync(at('rules.json'), await run('tessel', 'rules', 'new', '--genesis', net.genesis, '--after', 'none', '--sequencer', `${from}:${at('keys/sequencer/second.key')}`))
+    for (const key of ['rules0', 'rules1']) await run('tessel', 'rules', 'sign', at('rules.json'), '--key', at(`keys/${key}.key`))
+    await run('tessel', 'rules', 'submit', at('rules.json'), '--dir', at('signers/signer2/group'))
+    await until(async () => await head() > from)
+    assert.equal((await statusOf('node0')).rules, 1)
+  })
+
+  it('carries on after all its members were killed, with the new key alone', async () => {
+    const [number, names] = [await head(), net.sites.map(site => 'signer' + site)]
+    const hash = await hashAt(number)
+    await Promise.all(names.map(name => net.kill(name)))
+    fs.rmSync(at('keys/sequencer/first.key'))
+    const alone = await failureOf([...net.processes.signer1.command.slice(0, -4), '--alone'])
+    assert.equal(alone.code, 78)
+    assert.match(alone.stderr, /cannot sign alone/)
+    names.forEach(name => net.start(name))
+    await receipt(await pay())
+    assert.equal(await hashAt(number), hash)
+  })
+
+  it('refuses a second signer in a directory, and an unwind of no block', async () => {
+    assert.equal((await failureOf(net.processes.signer1.command)).code, 75)
+    assert.match((await failureOf(['tessel-signer', 'unwind', 1e6, '--dir', at('signers/signer1')])).stderr, /which is the head/)
+  })
+
+  it('takes no call from a key that is no member', async () => {
+    await run('openssl', 'req', '-x509', '-newkey', 'ed25519', '-nodes', '-subj', '/CN=stranger', '-keyout', at('stranger.key'), '-out', at('stranger.crt'))
+    const port = Number(flagOf('signer1', '--member').split(',')[0].split(':')[1]) + 1
+    const ask = async key => {
+      await run('openssl', 'req', '-x509', '-key', key, '-subj', '/CN=any', '-out', at('shown.crt'))
+      const options = { host: '127.0.0.1', port, method: 'POST', path: '/unwind/1000000', agent: false, rejectUnauthorized: false, key: fs.readFileSync(key), cert: fs.readFileSync(at('shown.crt')) }
+      return (await once(https.request(options).end(), 'response'))[0].resume().statusCode
+    }
+    assert([409, 421].includes(await ask(at('keys/member2.key'))))
+    await assert.rejects(ask(at('stranger.key')))
+  })
+})
+
+describe('a lone signer', () => {
+  onDevnet('--signers', 1)
+
+  it('brings removed transactions back though it and its geth are killed just after the unwind', async () => {
+    const hash = await pay()
+    const old = await receipt(hash)
+    await run('tessel-signer', 'unwind', old.blockNumber - 1, '--dir', at('signers/signer1'))
+    await Promise.all([net.kill('signer1'), net.kill('geth1')])
+    net.start('signer1')
+    net.start('geth1')
+    await receipt(await pay())
+    assert.equal((await receipt(hash)).status, '0x1')
+  })
+
+  it('executes the chain again for a geth that has lost its disk', async () => {
+    await net.kill('geth1')
+    fs.rmSync(at('nodes/geth1'), { recursive: true })
+    await run('geth', 'init', '--datadir', at('nodes/geth1'), '--state.scheme', 'hash', net.ethereum)
+    net.start('geth1')
+    await receipt(await pay())
+  })
+
+  it("has its blocks signed for another Tessel chain, as another sequencer's, through a reorg", async () => {
+    const port = Number(new URL(net.url).port)
+    fs.writeFileSync(at('second.json'), await run('tessel', 'genesis', '--chain-id', 2, '--sequencer', at('keys/sequencer/first.key'), '--finality', at('keys/finality/first.key')))
+    net.start('second-node', ['tessel', 'node', '--genesis', at('second.json'), '--datadir', at('nodes/second'), '--rpc', `127.0.0.1:${port + 80}`, '--submit', `127.0.0.1:${port + 81}`,
+      '--listen', `/ip4/127.0.0.1/udp/${port + 82}/quic-v1`, '--allow-net', '127.0.0.0/8', '--memory', '256MiB'])
+    net.start('second-signer', ['tessel-signer', 'run', '--alone', '--genesis', at('second.json'), '--keys', at('keys/sequencer'), '--dir', at('signers/second'),
+      '--node', `127.0.0.1:${port + 81}`, '--from', net.processes.geth1.rpc, '--first-block', 2])
+    const carries = number => until(async () => {
+      const { transactions: [carried] } = await callWith(`http://127.0.0.1:${port + 80}`, 'tessel_getBlock', { block: number - 1 })
+      return carried === await call(net.processes.geth1.rpc, 'debug_getRawBlock', toHex(number)) && carried
+    })
+    const number = Number((await receipt(await pay())).blockNumber)
+    const before = await carries(number)
+    await run('tessel-signer', 'unwind', number - 2, '--dir', at('signers/signer1'))
+    assert.notEqual(await carries(number), before)
+    await carries(2)
+  })
+
+  it('has a watcher certify what the parent chain has finalized, and stop at a mismatch', async () => {
+    let finalized = null
+    const parent = http.createServer(async (request, response) => {
+      const { id, params } = JSON.parse(await request.toArray().then(Buffer.concat))
+      response.end(JSON.stringify({ jsonrpc: '2.0', id, result: params[0] === 'finalized' ? finalized : { number: '0xffff', hash: keccak256('0x') } }))
+    }).listen(0, '127.0.0.1')
+    await once(parent, 'listening')
+    await net.kill('watcher', 'SIGTERM')
+    const watcher = net.start('watcher', [...net.processes.watcher.command, '--trail', 0, '--from', '127.0.0.1:' + parent.address().port])
+    await until(() => isReady(net.processes.watcher.rpc))
+    assert.equal((await statusOf('node0')).certified.height, 0)
+    finalized = { number: '0x3', hash: await hashAt(3) }
+    await until(async () => (await call(net.url, 'eth_getBlockByNumber', 'finalized', false)).hash === finalized.hash)
+    assert.match((await failureOf(['tessel-signer', 'unwind', 2, '--dir', at('signers/signer1')])).stderr, /final|settled/)
+    finalized = { number: '0x5', hash: await hashAt(4) }
+    await until(() => watcher.exitCode !== null)
+    parent.close()
+    assert.equal(watcher.exitCode, 78)
+    assert.match(fs.readFileSync(at('watcher.log'), 'utf8'), /not the one that has settled/)
+    assert.equal((await statusOf('node1')).certified.height, 3)
+  })
+})
