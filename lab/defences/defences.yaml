@@ -271,14 +271,14 @@
   never: 'c.phase != joined || c.Outbound || c.Punched || r.cfg.Hidden'
   test: TestOnlyAnAdmittedInboundPeerIsDialledBack
 - name: No private or forbidden address is dialled back
-  never: '!r.cfg.allowed(a) || !addrbook.Plausible(a, c.Remote.Addr())'
+  never: '!r.cfg.allowed(a) || !addrbook.Plausible(a, c.Origin())'
   test: TestNoPrivateOrForbiddenAddressIsDialledBack
 - name: Peers that deny a dial-back do not keep the others from being asked
   old: 'a.askedToDialBack.Compare(b.askedToDialBack)'
   new: '0'
   test: TestOneHonestPeerShowsANodeThatItIsReachable
 - name: An inbound peer cannot advertise a private or forbidden address
-  always: 'r.cfg.allowed(a) && addrbook.Plausible(a, from)'
+  always: 'r.cfg.allowed(a) && addrbook.Plausible(a, c.Origin())'
   test: TestAnInboundPeerCannotAdvertiseAPrivateOrForbiddenAddress
 - name: An advertised address is hearsay until it answers
   old: 'r.book.Heard(a, from, addrbook.Inbound)'
@@ -306,7 +306,7 @@
   never: '!p.dialer.acceptable(now, m.Peer)'
   test: TestIntroductionsAimNothingAtForbiddenAddresses
 - name: No hole is opened towards a private network for a stranger
-  never: '!addrbook.Plausible(m.Peer, from.Remote.Addr())'
+  never: '!addrbook.Plausible(m.Peer, from.Origin())'
   test: TestIntroductionsAimNothingAtForbiddenAddresses
 - name: Only peers that have supplied a node introduce it
   never: 'slices.ContainsFunc(p.table.peers, (*conn).hasServed)'
@@ -1056,7 +1056,7 @@
   never: 'len(c.queue) > 0'
   test: TestAPeerThatNeverReadsHoldsLittleAndDelaysNobody
 - name: A stranger cannot name a holder in a private network
-  never: '!addrbook.Plausible(h.Address, s.peer.Remote.Addr())'
+  never: '!addrbook.Plausible(h.Address, s.peer.Origin())'
   test: TestHoldersInAPrivateNetworkAreNeitherTakenFromAStrangerNorNamedToOne
 - name: Referrals are rate-limited
   old: 'c.peer, jobBytes'

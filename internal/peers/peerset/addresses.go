@@ -20,7 +20,7 @@ func (c *Config) onlyAllowed(addresses []wire.Address) []wire.Address {
 
 // addressOf is where others may dial a peer, if they may.
 func (c *Config) addressOf(peer *conn) (wire.Address, bool) {
-	if peer.port == 0 || peer.Punched || peer.elsewhere {
+	if peer.port == 0 || peer.Punched || peer.elsewhere || peer.Masked {
 		return wire.Address{}, false
 	}
 	a := wire.Address{ID: peer.ID, At: netip.AddrPortFrom(peer.Remote.Addr(), peer.port)}

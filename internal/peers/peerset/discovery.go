@@ -72,7 +72,7 @@ func (d *discovery) onGetAddresses(now time.Time, c *conn, m *wire.GetAddresses,
 func (d *discovery) sampleFor(now time.Time, asker *conn) []wire.Address {
 	ip, inTurn := asker.Remote.Addr(), now.Sub(d.started) < launch
 	return d.book.Share(wire.MaxAddresses, ip, inTurn, func(a wire.Address) bool {
-		return a.ID != asker.ID && !d.judge.banned(now, a.ID) && addrbook.Plausible(a, ip)
+		return a.ID != asker.ID && !d.judge.banned(now, a.ID) && addrbook.Plausible(a, asker.Origin())
 	})
 }
 
@@ -86,7 +86,7 @@ func (d *discovery) learn(c *conn, list []wire.Address) {
 		d.book.Heard(c.dial.to, from, lineage)
 	}
 	for _, a := range list {
-		if d.cfg.allowed(a) && addrbook.Plausible(a, from) {
+		if d.cfg.allowed(a) && addrbook.Plausible(a, c.Origin()) {
 			d.book.Heard(a, from, lineage)
 		}
 	}

@@ -1,6 +1,7 @@
 package peerset
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -151,12 +152,22 @@ func (h *handshake) answer(now time.Time, c *conn, m *wire.Hello) {
 	c.purpose, c.port, c.clock = m.Purpose, m.ListenPort, readClock(now, c, m)
 	c.starved, c.apart = m.Starved, m.Weight != h.tip.weight
 	c.elsewhere = m.ListenIP.IsValid() && m.ListenIP != c.Remote.Addr()
+	c.Masked = h.masked(c, m)
 	h.reach.onInbound(c, m)
 	if c.purpose != wire.ForVisit && !h.admit(now, c) {
 		return
 	}
 	c.phase = awaitPong
 	h.sendHello(now, c, c.purpose, m.Nonce)
+}
+
+// masked reports that a dialler at a private address has dialled a public one. It may lie about
+// that, so at a node with a public address it is enough that others have come from the same.
+func (h *handshake) masked(c *conn, m *wire.Hello) bool {
+	from := c.Remote.Addr()
+	public := func(at netip.AddrPort) bool { return at.Addr().IsGlobalUnicast() && !at.Addr().IsPrivate() }
+	shares := func(other *conn) bool { return !other.Outbound && other.Remote.Addr() == from }
+	return from.IsPrivate() && !c.Punched && (public(m.Observed) || (public(h.cfg.Advertise) && h.table.count(shares) > 0))
 }
 
 // admit decides whether an inbound connection may have a slot, and closes it if not.

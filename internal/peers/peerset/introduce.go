@@ -89,7 +89,7 @@ func (i *introducer) listenerFor(now time.Time, dialler *conn) *conn {
 		if now.Sub(lastMet(c, dialler)) < reintroduceAfter {
 			return false
 		}
-		return addrbook.Plausible(c.endpoint(), dialler.Remote.Addr()) && addrbook.Plausible(dialler.endpoint(), c.Remote.Addr())
+		return addrbook.Plausible(c.endpoint(), dialler.Origin()) && addrbook.Plausible(dialler.endpoint(), c.Origin())
 	})
 	if len(waiting) == 0 {
 		return nil

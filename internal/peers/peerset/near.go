@@ -208,7 +208,7 @@ func (n *nearSlots) onHints(from *conn, list []wire.Address) {
 	}
 	limit = min(len(n.hints)+limit, 2*maxHints)
 	for _, a := range list {
-		if len(n.hints) < limit && !n.table.connected(a.ID) && n.cfg.allowed(a) && addrbook.Plausible(a, from.Remote.Addr()) {
+		if len(n.hints) < limit && !n.table.connected(a.ID) && n.cfg.allowed(a) && addrbook.Plausible(a, from.Origin()) {
 			n.hints = append(n.hints, a)
 		}
 	}
@@ -238,7 +238,7 @@ func (n *nearSlots) hintsFor(asker *conn) []wire.Address {
 			limit = farHints
 		}
 		a, ok := n.cfg.addressOf(c)
-		if ok && len(list) < limit && addrbook.Plausible(a, asker.Remote.Addr()) {
+		if ok && len(list) < limit && addrbook.Plausible(a, asker.Origin()) {
 			list = append(list, a)
 		}
 	}

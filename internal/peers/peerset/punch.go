@@ -165,7 +165,7 @@ func (p *puncher) onIntroduction(now time.Time, from *conn, m *wire.Introduction
 	*unused = false
 	// Defence: no hole is opened outside `--allow-net`.
 	// Defence: no hole is opened towards a private network for a stranger.
-	if !p.dialer.acceptable(now, m.Peer) || !addrbook.Plausible(m.Peer, from.Remote.Addr()) || p.judge.doubted(now, m.Peer) {
+	if !p.dialer.acceptable(now, m.Peer) || !addrbook.Plausible(m.Peer, from.Origin()) || p.judge.doubted(now, m.Peer) {
 		return
 	}
 	// The book may hold the closed port of the same node, and a dial to that keeps a punch

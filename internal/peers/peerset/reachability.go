@@ -129,7 +129,7 @@ func (r *reachability) onInbound(c *conn, m *wire.Hello) {
 	if c.elsewhere {
 		a = wire.Address{ID: c.ID, At: netip.AddrPortFrom(m.ListenIP, c.port)}
 		// Defence: an inbound peer cannot advertise a private or forbidden address.
-		ok = r.cfg.allowed(a) && addrbook.Plausible(a, from)
+		ok = r.cfg.allowed(a) && addrbook.Plausible(a, c.Origin())
 	}
 	if !ok {
 		return
@@ -150,7 +150,7 @@ func (r *reachability) MayDialBack(p *machine.Peer, at netip.AddrPort) bool {
 	case c == nil || c.phase != joined || c.Outbound || c.Punched || r.cfg.Hidden:
 		return false
 	// Defence: no private or forbidden address is dialled back.
-	case !r.cfg.allowed(a) || !addrbook.Plausible(a, c.Remote.Addr()):
+	case !r.cfg.allowed(a) || !addrbook.Plausible(a, c.Origin()):
 		return false
 	}
 	// Defence: dial-backs are rate-limited.

@@ -173,7 +173,7 @@ func (s *search) askForLeads(now time.Time) {
 func (s *search) onAddresses(c *conn, list []wire.Address) {
 	if c.askedLeads {
 		c.askedLeads = false
-		s.leads = slices.DeleteFunc(slices.Clone(list), func(a wire.Address) bool { return !addrbook.Plausible(a, c.Remote.Addr()) })
+		s.leads = slices.DeleteFunc(slices.Clone(list), func(a wire.Address) bool { return !addrbook.Plausible(a, c.Origin()) })
 	}
 }
 

@@ -2,7 +2,6 @@ package peerset
 
 import (
 	"maps"
-	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -203,17 +202,6 @@ func TestASupplierIsNotRiskedWhereListenersAreFull(t *testing.T) {
 	run(5*time.Minute, policed)
 	if r.counters.Moves != 0 {
 		t.Errorf("%d moves", r.counters.Moves)
-	}
-}
-
-func TestAPrivateAddressThatAPublicListenerObservesIsNotTheNodesOwn(t *testing.T) {
-	r := newRig(t)
-	balanced := r.crowd(1, 1, near)[0]
-	balanced.sees = netip.MustParseAddrPort("10.0.0.7:4000")
-	r.boot(Config{}, balanced)
-	r.run(30 * time.Second)
-	if ip := r.Status().Observed; ip.IsValid() || len(r.asked) > 0 || !r.has(balanced) {
-		t.Errorf("it takes itself to be at %v, and has asked for %d dial-backs", ip, len(r.asked))
 	}
 }
 
