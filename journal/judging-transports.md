@@ -11,6 +11,7 @@ It is a policy, in `peerset/transports.go` and `moves.go`, so the simulator runs
 3. The trial is won if the node then takes in 1.5 times as much, and verified bytes over TCP account for the gain. A lost trial is repeated after 2, 8, 32 and then 120 minutes.
 4. After a win, each peer whose own datagrams are lost is moved too.
 5. Every dialled peer on TCP, for whatever reason, is tried over QUIC again, one at a time. One that has to go back doubles the wait of all, up to ten minutes.
+   A node that is behind tries sooner. One at the tip waits while most of its other suppliers lose heavily: a policed node with four TCP peers by chance had otherwise given them up, and fallen behind.
 
 A move probes first: a TCP connect, or a QUIC handshake for a protocol that nobody speaks. Only then does it close and dial again, and if that is refused it dials the former way.
 The peer keeps its slot, age and score. A listener cannot dial a hidden pin or a node behind NAT, so it sends `TryTCP`, which `28fb20fa` skips.
@@ -46,6 +47,10 @@ Real processes in namespaces, with four peers and a block of 1 MiB every 2 s, on
 | UDP over 600 bytes dropped | 10.5 | 0.00 | |
 | All traffic shaped to 3 Mbit/s by `tbf` | behind | | no move |
 | All traffic policed to 3 Mbit/s | behind | | one peer moved, and came back |
+
+With 26 peers, half of them of `28fb20fa`, the worst lag under the policer was 26.6 and 13.0 s in two runs. The fetcher prefers peers that it knows, and the first trial was won with 2 s to spare.
+So a peer on trial is now given work whenever it has none, and the worst was 12.3 s in one run. When the policer was lifted, one peer went back every 5 s or so.
+A listener whose only source had dialled it recovered in the same way (8.6 s), and so did a pair whose sender's firewall policed its UDP (9.7 s). There a try of QUIC made one block 4.6 s late, at a load of 180.
 
 In a small network the listener dialled the mover in the gap, and that connection sometimes won. So the goodbye says that the peer is coming back, and the listener waits 3 s.
 

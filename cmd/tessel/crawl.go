@@ -18,7 +18,6 @@ import (
 const leastCrawlGap = 5 * time.Second
 
 type crawlCommand struct {
-	cli.SettingsFile
 	Genesis   string        `type:"path" placeholder:"FILE" help:"The chain's genesis file. Required."`
 	Bootstrap []string      `placeholder:"MULTIADDR" help:"Nodes to start from, as for a node. Required."`
 	AllowNet  []cidr        `placeholder:"CIDR" help:"Dial nothing outside these ranges."`
@@ -34,10 +33,10 @@ func (*crawlCommand) Help() string {
 		"All figures are the nodes' own claims, and one operator can run many."
 }
 
-func (c *crawlCommand) Run(ctx context.Context, from *cli.Sources, out io.Writer, stderr *cli.LogWriter) error {
+func (c *crawlCommand) Run(ctx context.Context, out io.Writer, stderr *cli.LogWriter) error {
 	cfg, err := c.config()
 	if err != nil {
-		return from.Blame(cli.BadSettings(err), "")
+		return cli.BadSettings(err)
 	}
 	if c.Metrics != "" {
 		return cfg.Serve(ctx, c.Metrics, c.Every, slog.New(slog.NewTextHandler(stderr, nil)))
@@ -56,7 +55,7 @@ func (c *crawlCommand) Run(ctx context.Context, from *cli.Sources, out io.Writer
 func (c *crawlCommand) config() (cfg census.Config, err error) {
 	switch {
 	case c.Genesis == "" || len(c.Bootstrap) == 0:
-		return cfg, errors.New("give --genesis and --bootstrap, or a node's settings with --config")
+		return cfg, errors.New("give --genesis and --bootstrap")
 	case c.Timeout <= 0:
 		return cfg, errors.New("--timeout must be above zero")
 	case c.Every < leastCrawlGap:

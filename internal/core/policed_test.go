@@ -77,3 +77,22 @@ func TestAThinLinkOrASilentSequencerMovesNoConnection(t *testing.T) {
 		t.Errorf("%d moves", moves)
 	}
 }
+
+// The fetcher prefers the peers that it knows, and would hardly ask three new ones among so many.
+func TestATrialOfTCPIsWonAmongManyPeers(t *testing.T) {
+	testmark.Slow(t)
+	a := newArena(t, 1, 500<<10, twoNodes+"  - {name: victim, subnets: own}\n  - {name: others, count: 24, subnets: own}\n")
+	publisher, victim, others := a.one("publisher"), a.one("victim"), a.group("others")
+	publisher.start(0, nil)
+	for _, n := range others {
+		n.start(0, pinning(publisher))
+	}
+	victim.start(0, onlyWith(others...))
+	a.produce(10*time.Second, publisher)
+	rule := simnet.Rule{From: slices.Repeat([]bool{true}, len(a.nodes)), To: make([]bool, len(a.nodes)), Loss: 0.7, OnlyUDP: true}
+	rule.To[victim.host.Node.Index] = true
+	a.net.AddRule(rule)
+	if a.produce(40*time.Second, publisher); victim.behind() > 1 {
+		t.Errorf("%d blocks behind after %d moves", victim.behind(), victim.core.Peers.Counters().Moves)
+	}
+}

@@ -51,7 +51,7 @@ type move struct {
 
 // movable leaves out the slots that are held only for a while.
 func (c *conn) movable() bool {
-	return c.holds(wire.ForRandom) || c.holds(wire.ForNear) || c.holds(wire.ForPin)
+	return !c.Punched && !c.Muted && (c.holds(wire.ForRandom) || c.holds(wire.ForNear) || c.holds(wire.ForPin))
 }
 
 // begin moves c if the other transport answers, and does so a lead ahead of a ping unless that is zero. If the two

@@ -52,13 +52,14 @@ type transports struct {
 	intake                intake
 	behindSince, behindAt time.Time // the first and the last time that it has lately been behind
 
-	trying   int     // peers in the trial under way
-	before   float64 // bytes a second that came before the last trial
+	trying   []wire.PeerID // in the trial under way
+	before   float64       // bytes a second that came before the last trial
 	trialAt  time.Time
 	trialGap time.Duration
 
 	distrustUntil time.Time
 	returnAt      time.Time
+	hurryAt       time.Time     // when the peers on TCP next become due, if the node is behind
 	returnPause   time.Duration // after a peer that had returned has gone back to TCP
 	bounced       bool          // one has, since the last return
 }
@@ -90,19 +91,22 @@ func (t *transports) tick(now time.Time) {
 	behind := t.cfg.Lacking != nil && t.cfg.Lacking(behindAfter)
 	if behind {
 		if now.Sub(t.behindAt) > maxMoveWait {
-			t.behindSince, t.trialAt, t.trialGap = now, time.Time{}, 0
+			t.behindSince, t.trialAt, t.hurryAt, t.trialGap = now, now, now, 0
 		}
 		t.behindAt = now
 	}
-	if now.Sub(t.behindAt) > briefRespite && t.trying == 0 {
+	if now.Sub(t.behindAt) > briefRespite && len(t.trying) == 0 {
 		t.intake = intake{}
-	} else if t.count(now); t.trying > 0 {
+	} else if t.count(now); len(t.trying) > 0 {
 		t.judgeTrial(now)
 	} else if now.Sub(t.intake.since) >= intakeWindow {
 		t.judgeIntake(now)
 	}
+	for _, c := range t.table.peers {
+		c.OnTrial = c.TCP && slices.Contains(t.trying, c.ID)
+	}
 	t.leaveBadPath(now, behind)
-	t.returnOne(now)
+	t.returnOne(now, behind)
 }
 
 func (t *transports) distrustsUDP(now time.Time) bool { return now.Before(t.distrustUntil) }
@@ -138,21 +142,27 @@ func (t *transports) judgeIntake(now time.Time) {
 	if t.distrustsUDP(now) && in.rate(now) <= t.before { // TCP is no better any more
 		t.distrustUntil, t.returnAt, t.returnPause = now, now, 0
 	}
-	if t.distrustsUDP(now) || now.Before(t.trialAt) || in.strained == 0 || 3*in.strained < in.samples {
+	if t.distrustsUDP(now) {
+		return
+	}
+	// Probes are cheap, but a node may be behind for hours.
+	next := now.Add(min(now.Sub(t.behindSince)/2, maxMoveWait))
+	if !now.Before(t.hurryAt) { // it may be TCP that delivers badly
+		t.hurryAt = next
+		for _, c := range t.table.that(func(c *conn) bool { return c.TCP }) {
+			c.move.dueAt = time.Time{}
+		}
+	}
+	if now.Before(t.trialAt) || in.strained == 0 || 3*in.strained < in.samples {
 		return
 	}
 	candidates := t.table.that(func(c *conn) bool { return !c.TCP && t.mayMove(now, c) })
 	t.shuffle(candidates)
 	slices.SortStableFunc(candidates, func(a, b *conn) int { return cmp.Compare(t.promise(now, b), t.promise(now, a)) })
-	t.before, t.trying = in.rate(now), min(len(candidates), trialPeers)
-	t.trialAt = now.Add(min(now.Sub(t.behindSince)/2, maxMoveWait)) // if all decline, which costs only probes
-	trialAt := t.trialAt
-	for _, c := range candidates[:t.trying] {
-		t.toTCP(now, c, func() {
-			if t.trialAt == trialAt && t.trying > 0 {
-				t.trying--
-			}
-		})
+	t.before, t.trialAt = in.rate(now), next
+	for _, c := range candidates[:min(len(candidates), trialPeers)] {
+		t.trying = append(t.trying, c.ID)
+		t.toTCP(now, c, func() { t.trying = without(t.trying, c.ID) })
 	}
 }
 
@@ -180,16 +190,16 @@ func (t *transports) judgeTrial(now time.Time) {
 	default:
 		return
 	}
-	t.trying, t.intake = 0, intake{}
+	t.trying, t.intake = nil, intake{}
 }
 
 // mayMove reports whether c can be moved, or asked to move, and is due.
 func (t *transports) mayMove(now time.Time, c *conn) bool {
 	switch {
-	case c.Punched || c.Muted || c.move.probing || now.Before(c.move.dueAt):
+	case c.move.probing || now.Before(c.move.dueAt):
 		return false
 	case !c.dialled():
-		return !c.TCP && !c.guest
+		return !c.TCP && !c.guest && !c.Punched && !c.Muted
 	case !c.movable():
 		return false
 	case t.pins.has(c.ID):
@@ -251,8 +261,8 @@ func (t *transports) leaveBadPath(now time.Time, behind bool) {
 }
 
 // returnOne tries QUIC for the peer on TCP that has been due for longest.
-func (t *transports) returnOne(now time.Time) {
-	if t.trying > 0 || now.Before(t.returnAt) || len(t.table.moves) > 0 {
+func (t *transports) returnOne(now time.Time, behind bool) {
+	if len(t.trying) > 0 || now.Before(t.returnAt) || len(t.table.moves) > 0 {
 		return
 	}
 	var first *conn
@@ -261,7 +271,7 @@ func (t *transports) returnOne(now time.Time) {
 			first = c
 		}
 	}
-	if first == nil {
+	if first == nil || (!behind && t.mostLoseHeavily(now)) {
 		return
 	}
 	if !t.bounced {
@@ -269,4 +279,11 @@ func (t *transports) returnOne(now time.Time) {
 	}
 	t.bounced, t.returnAt = false, now.Add(max(t.returnPause/4, returnGap))
 	t.mover.begin(first, 0, nil)
+}
+
+// mostLoseHeavily reports that of the suppliers over UDP. The peers on TCP may then be what keeps the node at the tip.
+func (t *transports) mostLoseHeavily(now time.Time) bool {
+	suppliers := t.table.that(func(c *conn) bool { return !c.TCP && t.judge.servedLately(now, c) })
+	all := len(suppliers)
+	return 2*len(slices.DeleteFunc(suppliers, func(c *conn) bool { return c.Loss <= heavyLoss })) > all
 }

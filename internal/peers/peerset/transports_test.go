@@ -217,3 +217,29 @@ func TestAPeerThatIsMovingIsNotDialledMeanwhile(t *testing.T) {
 		t.Error("it was not dialled when it had not come back")
 	}
 }
+
+func TestANodeThatIsBehindOnTCPTriesQUICAtOnce(t *testing.T) {
+	r, run := onRoute(t, 1, Config{Hidden: true})
+	x := r.remotes[0]
+	x.tcp = true
+	r.table.dropID(x.ID, wire.ByeDone)
+	run(20*time.Minute, healthy)
+	x.tcp = false
+	run(15*time.Second, route{udp: 500_000, tcp: 100_000, behind: true})
+	if x.peer.TCP {
+		t.Error("it is still on TCP")
+	}
+}
+
+func TestAPeerOnTCPStaysThereWhileTheOthersLoseHeavily(t *testing.T) {
+	r, run := onRoute(t, 4, Config{})
+	x := r.remotes[0]
+	r.Received(x.peer, &wire.TryTCP{})
+	run(10*time.Minute, route{udp: 100_000, tcp: 400_000, loss: 0.3})
+	if !x.peer.TCP {
+		t.Fatal("it has left TCP")
+	}
+	if run(10*time.Second, healthy); x.peer.TCP {
+		t.Error("it has stayed on TCP")
+	}
+}

@@ -95,7 +95,7 @@ func (b *budget) affords(s *supplier) bool {
 	if (len(s.requests) == 0 && b.widen && !s.ignoresCancel) || b.inflow.outpacedBy(s, b.now) {
 		return true
 	}
-	if len(s.requests) == 0 && b.needsMorePaths() {
+	if len(s.requests) == 0 && (b.needsMorePaths() || s.peer.OnTrial) {
 		return true
 	}
 	// However little memory there is, one answer may take wire.MaxAnswerBytes. Within that,
