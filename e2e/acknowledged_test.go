@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/internal/util/testport"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
 )
@@ -26,7 +27,7 @@ type ackedChain struct {
 	keys                refchain.Network
 	publisher, follower place
 	args                []string
-	process, peer       *process
+	process, peer       *testproc.Process
 	submit              *client.Client
 	config              sequencer.Config
 	sequencer           *sequencer.Sequencer
@@ -95,7 +96,7 @@ func (c *ackedChain) survives(signal syscall.Signal) {
 	t := c.t
 	c.extend(1, 1_000_000)
 	acknowledged := c.sequencer.Head().Height
-	code := c.process.stop(signal)
+	code := c.process.Stop(signal)
 	c.startPublisher()
 	for range 10 {
 		c.extend(1, 100)
@@ -136,7 +137,7 @@ func TestASequencerThatStartsBeforeItsNodeHasSyncedContinuesTheChain(t *testing.
 	c.settle()
 	awaitStatus(t, c.follower.Client, "finality", func(s api.Status) bool { return s.Finalized.Height == 8 })
 	check(t, c.sequencer.Close())
-	c.process.stop(syscall.SIGTERM)
+	c.process.Stop(syscall.SIGTERM)
 	check(t, os.RemoveAll(c.publisher.datadir))
 
 	// A real chain takes hours to fetch. Pausing the peer stands for that.

@@ -87,7 +87,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		p := launch(b, newcomer.args("--bootstrap", n.Bootstrap[0])...)
 		awaitStatus(b, newcomer.Client, "the newcomer", liveAt(*history))
 		b.StopTimer()
-		p.stop(syscall.SIGTERM)
+		p.Stop(syscall.SIGTERM)
 		cpu += p.ProcessState.UserTime() + p.ProcessState.SystemTime()
 		b.StartTimer()
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -23,7 +24,7 @@ import (
 // dbBugNode is a real node that has been given 100 blocks, of which 90 are final.
 type dbBugNode struct {
 	place
-	process *process
+	process *testproc.Process
 	keys    refchain.Network
 	head    *chain.Header
 }
@@ -71,7 +72,7 @@ func (n *dbBugNode) db(t *testing.T, args ...string) (int, string) {
 func TestUnwindAfterACrashKeepsFinalBlocks(t *testing.T) {
 	testmark.Slow(t)
 	n := startDBBugNode(t)
-	n.process.stop(syscall.SIGKILL)
+	n.process.Stop(syscall.SIGKILL)
 	if code, said := n.db(t, "unwind", "--to", "5"); code == 0 {
 		t.Errorf("block 90 is final, and `db unwind --to 5` says: %s", said)
 	}
@@ -86,7 +87,7 @@ func TestCheckReportsDamageThatAnEarlierCommandHasMet(t *testing.T) {
 	testmark.Slow(t)
 	for _, first := range []string{"stats", "check"} {
 		n := startDBBugNode(t)
-		n.process.stop(syscall.SIGTERM)
+		n.process.Stop(syscall.SIGTERM)
 		trees, _ := filepath.Glob(filepath.Join(n.datadir, "state", "*.values"))
 		check(t, os.Remove(trees[0]))
 		n.db(t, first)
@@ -109,7 +110,7 @@ func TestCheckAndUnwindEndBesideAnInvalidHeaderWithAHugeHeight(t *testing.T) {
 	err := n.admin(t).SubmitBlock(t.Context(), &chain.Block{Header: fields.Sign(n.keys.SequencerKey), Body: draft.Body, Diff: diff})
 	t.Log("submitting it:", err)
 	time.Sleep(time.Second)
-	n.process.stop(syscall.SIGTERM)
+	n.process.Stop(syscall.SIGTERM)
 	for _, args := range [][]string{{"check"}, {"unwind", "--to", "95"}} {
 		if code, said := n.db(t, args...); code != 0 {
 			t.Errorf("`db %s` on 100 blocks has not ended well after 20 s (code %d): %s", args[0], code, said)
@@ -120,7 +121,7 @@ func TestCheckAndUnwindEndBesideAnInvalidHeaderWithAHugeHeight(t *testing.T) {
 func TestWithTheBlocksLostNeitherAnImportNorAnotherGenesisHarmsWhatIsLeft(t *testing.T) {
 	testmark.Slow(t)
 	n, file := startDBBugNode(t), filepath.Join(t.TempDir(), "export")
-	n.process.stop(syscall.SIGTERM)
+	n.process.Stop(syscall.SIGTERM)
 	if code, said := n.db(t, "export", file); code != 0 {
 		t.Fatal(said)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 )
 
 // Each port takes three quarters of the limit on open files for itself, so two take them all.
@@ -18,7 +19,7 @@ func TestIdleCallersOfTheRPCAndMetricsPortsDoNotStopTheNode(t *testing.T) {
 	n := startDevnet(t, "--nodes", "1", "--block-bytes", "1048576", "--interval", "500ms")
 	p, metrics := newPlace(t, n.Genesis), newPlace(t, n.Genesis).rpc
 	args := append([]string{"-c", `ulimit -n 512 && exec "$0" "$@"`, program}, p.args("--metrics", metrics, "--bootstrap", n.Bootstrap[0])...)
-	node := launchWith(t, "sh", args...)
+	node := testproc.Start(t, nil, "sh", args...)
 	awaitStatus(t, p.Client, "the tip", liveAt(1))
 
 	for _, port := range []string{p.rpc, metrics} {
@@ -32,7 +33,7 @@ func TestIdleCallersOfTheRPCAndMetricsPortsDoNotStopTheNode(t *testing.T) {
 		}
 	}
 	select {
-	case <-node.exited:
+	case <-node.Exited:
 		t.Errorf("callers have stopped the node, with exit code %d", node.ProcessState.ExitCode())
 	case <-time.After(20 * time.Second):
 	}
@@ -43,7 +44,7 @@ func TestSilentPeersDoNotTakeAllOfALowLimitOnOpenFiles(t *testing.T) {
 	testmark.Long(t)
 	n := startDevnet(t, "--nodes", "1", "--block-bytes", "1048576", "--interval", "500ms")
 	p := newPlace(t, n.Genesis)
-	node := launchWith(t, "sh", append([]string{"-c", `ulimit -n 512 && exec "$0" "$@"`, program}, p.args("--bootstrap", n.Bootstrap[0])...)...)
+	node := testproc.Start(t, nil, "sh", append([]string{"-c", `ulimit -n 512 && exec "$0" "$@"`, program}, p.args("--bootstrap", n.Bootstrap[0])...)...)
 	awaitStatus(t, p.Client, "the tip", liveAt(1))
 	status, err := p.Status(t.Context())
 	check(t, err)
@@ -55,11 +56,11 @@ func TestSilentPeersDoNotTakeAllOfALowLimitOnOpenFiles(t *testing.T) {
 		defer conn.Close()
 	}
 	select {
-	case <-node.exited:
+	case <-node.Exited:
 		t.Fatalf("peers have stopped the node, with exit code %d", node.ProcessState.ExitCode())
 	case <-time.After(8 * time.Second):
 	}
-	if node.said("too many open files") {
+	if said(node, "too many open files") {
 		t.Error("it ran out of descriptors")
 	}
 }

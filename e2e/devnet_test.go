@@ -19,13 +19,14 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/devnet"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 	"github.com/tessel-network/tessel/proof"
 )
 
 // network is a running `tessel devnet`.
 type network struct {
 	devnet.Description
-	process   *process
+	process   *testproc.Process
 	sequencer *client.Client
 	nodes     []*client.Client
 }
@@ -45,7 +46,7 @@ func startDevnetIn(t testing.TB, dir string, flags ...string) *network {
 	})
 	await(t, "devnet.json", func() bool {
 		select {
-		case <-n.process.exited:
+		case <-n.process.Exited:
 			t.Fatal("the devnet ended")
 		default:
 		}
@@ -129,7 +130,7 @@ func (n *network) admitsANewcomer(t *testing.T) {
 		return err == nil
 	})
 	awaitStatus(t, newcomer.Client, "more peers than its bootstrap", func(s api.Status) bool { return s.Peers.Outbound > 1 })
-	if code := p.stop(syscall.SIGTERM); code != 0 {
+	if code := p.Stop(syscall.SIGTERM); code != 0 {
 		t.Errorf("it exited with %d", code)
 	}
 }
@@ -212,7 +213,7 @@ func TestADevnetNodeCanBeWipedWhenItsBootstrapNodesAreGone(t *testing.T) {
 }
 
 func (n *network) stopsCleanly(t *testing.T) {
-	if code := n.process.stop(syscall.SIGTERM); code != 0 {
+	if code := n.process.Stop(syscall.SIGTERM); code != 0 {
 		t.Errorf("it exited with %d", code)
 	}
 	for i, node := range n.Nodes {

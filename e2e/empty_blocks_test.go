@@ -34,7 +34,7 @@ func TestCatchingUpOnEmptyBlocksDropsNoHonestPeer(t *testing.T) {
 	p := launch(t, newcomer.args("--bootstrap", address)...)
 	drops := 0
 	status := awaitStatus(t, newcomer.Client, "the tip", func(s api.Status) bool {
-		log, _ := os.ReadFile(p.log)
+		log, _ := os.ReadFile(p.Log)
 		drops = strings.Count(string(log), "did not read what it was sent")
 		return s.Head.Height == blocks || drops == 3
 	})

@@ -72,7 +72,7 @@ func TestALowerCheckpointThatContradictsTheChainStopsAnswers(t *testing.T) {
 
 	node := launch(t, home.args("--bootstrap", address, "--checkpoint", excusedCheckpoint(blocks[19].Ref()))...)
 	awaitStatus(t, home.Client, "the state", func(s api.Status) bool { return s.Head.Height == 30 })
-	node.stop(syscall.SIGTERM)
+	node.Stop(syscall.SIGTERM)
 
 	other := chain.Ref{Height: 10, Hash: sha256.Sum256([]byte("block 10 of another branch"))}
 	node = launch(t, home.args("--bootstrap", address, "--checkpoint", excusedCheckpoint(other))...)
@@ -84,7 +84,7 @@ func TestALowerCheckpointThatContradictsTheChainStopsAnswers(t *testing.T) {
 	})
 	if answer, err := home.State(t.Context(), api.Query{Keys: []chain.Bytes{excusedKey}}); err == nil {
 		t.Errorf("with --checkpoint %v it answers %q at block %d, whose chain has %v at that height; its log mentions the checkpoint: %v",
-			other, *answer.Values[0], answer.Height, blocks[9].Ref(), node.said("checkpoint"))
+			other, *answer.Values[0], answer.Height, blocks[9].Ref(), said(node, "checkpoint"))
 	}
 }
 
@@ -100,7 +100,7 @@ func TestAStaleStartThatHasLostBlocksDoesNotAnswerFromThePast(t *testing.T) {
 		tip = excusedGrow(t, keys, home, tip, "a", 1)[0]
 		awaitStatus(t, home.Client, "a block", liveAt(height))
 	}
-	node.stop(syscall.SIGTERM)
+	node.Stop(syscall.SIGTERM)
 	logs, _ := filepath.Glob(filepath.Join(home.datadir, "blocks", "*.log"))
 	info, err := os.Stat(slices.Max(logs))
 	check(t, err)
@@ -121,7 +121,7 @@ func TestSIGTERMAfterTheScrubHasFoundDamageExitsWithZero(t *testing.T) {
 	awaitStatus(t, home.Client, "the node", anyStatus)
 	excusedGrow(t, keys, home, keys.Genesis.Block().Header, "value of block ", 1)
 	awaitStatus(t, home.Client, "the block", liveAt(1))
-	node.stop(syscall.SIGTERM)
+	node.Stop(syscall.SIGTERM)
 	trees, _ := filepath.Glob(filepath.Join(home.datadir, "state", "*"))
 	for _, path := range trees {
 		data, err := os.ReadFile(path)
@@ -130,8 +130,8 @@ func TestSIGTERMAfterTheScrubHasFoundDamageExitsWithZero(t *testing.T) {
 	}
 
 	node = launch(t, home.args("--allow-stale-start")...)
-	await(t, "the scrub", func() bool { return node.said("damaged") })
-	if code := node.stop(syscall.SIGTERM); code != 0 {
+	await(t, "the scrub", func() bool { return said(node, "damaged") })
+	if code := node.Stop(syscall.SIGTERM); code != 0 {
 		t.Errorf("it exited with %d", code)
 	}
 }
@@ -160,7 +160,7 @@ func TestADamagedSpillIsWrittenAgainAndDoesNotStopTheNode(t *testing.T) {
 	spill.Close()
 	await(t, "the tip", func() bool {
 		select {
-		case <-node.exited:
+		case <-node.Exited:
 			t.Fatalf("it stopped by itself, with the exit code %d", node.ProcessState.ExitCode())
 		default:
 		}

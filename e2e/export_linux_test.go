@@ -13,7 +13,7 @@ import (
 // A kill at any write would otherwise leave a cut file that looks like a backup, and is in the next export's way.
 func TestNothingIsWrittenUnderAnExportsNameUntilItIsWhole(t *testing.T) {
 	n, file := startDBBugNode(t), filepath.Join(t.TempDir(), "export")
-	n.process.stop(unix.SIGTERM)
+	n.process.Stop(unix.SIGTERM)
 	writes, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
 	if err == nil {
 		defer unix.Close(writes)

@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 )
 
 // balancer is nginx or haproxy, run with the file in deploy/.
@@ -43,13 +44,13 @@ func startBalancer(t *testing.T, name string, nodes []place) *balancer {
 		return path
 	}
 	if name == "haproxy" {
-		launchWith(t, name, "-db", "-n", "400", "-f", write("haproxy.cfg", "", ""))
+		testproc.Start(t, nil, name, "-db", "-n", "400", "-f", write("haproxy.cfg", "", ""))
 	} else {
 		main := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off;\n"
 		for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 			main += kind + "_temp_path " + dir + ";\n"
 		}
-		launchWith(t, name, "-p", dir, "-e", "stderr", "-c", write("nginx.conf", main, "}"))
+		testproc.Start(t, nil, name, "-p", dir, "-e", "stderr", "-c", write("nginx.conf", main, "}"))
 	}
 	awaitStatus(t, front.Client, name, liveAt(1))
 	return &balancer{Client: front.Client, name: name}
@@ -99,7 +100,7 @@ func TestNoCallIsLostThroughABalancerWhileNodesAreRestartedAndReplaced(t *testin
 		Height uint64 `json:"height"`
 	}
 	check(t, n.sequencer.Call(t.Context(), "dev_put", map[string]chain.Bytes{"key": key, "value": value}, &put))
-	nodes, running := []place{newPlace(t, n.Genesis), newPlace(t, n.Genesis), newPlace(t, n.Genesis)}, make([]*process, 3)
+	nodes, running := []place{newPlace(t, n.Genesis), newPlace(t, n.Genesis), newPlace(t, n.Genesis)}, make([]*testproc.Process, 3)
 	run := func(i int, more ...string) {
 		running[i] = launch(t, append(nodes[i].args("--trusted-proxy", "127.0.0.0/8", "--drain", "5s"), more...)...)
 	}
@@ -130,7 +131,7 @@ func TestNoCallIsLostThroughABalancerWhileNodesAreRestartedAndReplaced(t *testin
 		}
 	}
 	stopNode := func(i int) {
-		if code := running[i].stop(syscall.SIGTERM); code != 0 {
+		if code := running[i].Stop(syscall.SIGTERM); code != 0 {
 			t.Errorf("node %d exited with %d", i, code)
 		}
 	}
@@ -155,7 +156,7 @@ func TestNoCallIsLostThroughABalancerWhileNodesAreRestartedAndReplaced(t *testin
 	check(t, admin.Call(t.Context(), "admin_addPeer", map[string]string{"address": n.Bootstrap[0]}, nil))
 	awaitStatus(t, nodes[0].Client, "the replacement to catch up", liveAt(put.Height))
 
-	running[1].stop(syscall.SIGKILL)
+	running[1].Stop(syscall.SIGKILL)
 	serveAWhile()
 	for _, b := range balancers {
 		t.Logf("%s: %d calls were answered, and %d failed", b.name, b.answered.Load(), b.failed.Load())
@@ -182,7 +183,7 @@ func TestADrainingNodeFailsReadyzAndGoesOnAnsweringUntilItIsToldAgain(t *testing
 		at, _, err := home.Get(t.Context(), api.Latest, []byte("key"))
 		return err == nil && at.Height >= later
 	})
-	running.stop(syscall.SIGTERM)
+	running.Stop(syscall.SIGTERM)
 	if ended := running.ProcessState.Sys().(syscall.WaitStatus); ended.Signal() != syscall.SIGTERM {
 		t.Errorf("after a second signal it ended with %s", running.ProcessState)
 	}

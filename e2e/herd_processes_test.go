@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -28,7 +29,7 @@ func TestAHerdOfRealNodesIsNotDropped(t *testing.T) {
 	testmark.Long(t)
 	const blocks = 30
 	n := startDevnet(t, "--nodes", "1", "--interval", "250ms", "--block-bytes", "1048576", "--finality-lag", "100")
-	holder := n.newVictimThat(t, liveAt(blocks), func(args ...string) *process { return launch(t, args...) })
+	holder := n.newVictimThat(t, liveAt(blocks), func(args ...string) *testproc.Process { return launch(t, args...) })
 	check(t, n.sequencer.Call(t.Context(), "dev_pause", map[string]any{}, nil))
 
 	var herd []place
@@ -47,7 +48,7 @@ func TestAHerdOfRealNodesIsNotDropped(t *testing.T) {
 			none++
 		}
 	}
-	log, err := os.ReadFile(holder.process.log)
+	log, err := os.ReadFile(holder.process.Log)
 	check(t, err)
 	t.Logf("the herd got %d blocks in all, and %d of its nodes none; the holder takes %.0f MiB", got, none, holder.metric(t, "process_resident_memory_bytes")/(1<<20))
 	if drops := strings.Count(string(log), "held the most memory for longest"); drops > 0 {

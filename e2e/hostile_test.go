@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 	"github.com/tessel-network/tessel/lab/intruder"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -34,18 +35,18 @@ var sequencerKey = refchain.NewNetwork(1).SequencerKey
 // victim is a node at the tip, for intruders to attack.
 type victim struct {
 	place
-	process *process
+	process *testproc.Process
 	address wire.Address
 	network chain.Network
 	devnet  *network
 }
 
-func (n *network) newVictim(t *testing.T, start func(args ...string) *process, flags ...string) *victim {
+func (n *network) newVictim(t *testing.T, start func(args ...string) *testproc.Process, flags ...string) *victim {
 	return n.newVictimThat(t, liveAt(n.tip(t)), start, flags...)
 }
 
 // newVictimThat returns as soon as the node's status is as wanted.
-func (n *network) newVictimThat(t *testing.T, wanted func(api.Status) bool, start func(args ...string) *process, flags ...string) *victim {
+func (n *network) newVictimThat(t *testing.T, wanted func(api.Status) bool, start func(args ...string) *testproc.Process, flags ...string) *victim {
 	v := &victim{place: newPlace(t, n.Genesis), devnet: n}
 	v.process = start(v.args(append(flags, "--bootstrap", n.Bootstrap[0])...)...)
 	status := awaitStatus(t, v.Client, "the victim", wanted)
@@ -60,7 +61,7 @@ func (n *network) newVictimThat(t *testing.T, wanted func(api.Status) bool, star
 }
 
 func (n *network) smallVictim(t *testing.T, flags ...string) *victim {
-	start := func(args ...string) *process { return launch(t, args...) }
+	start := func(args ...string) *testproc.Process { return launch(t, args...) }
 	return n.newVictim(t, start, append(flags, "--memory", fmt.Sprint(smallBudgetBytes))...)
 }
 
@@ -145,7 +146,7 @@ func (v *victim) withstandsFragments(t *testing.T, conns []*intruder.Conn, f int
 	fits()
 	t.Logf("the node took at most %.0f MiB", most/(1<<20))
 	await(t, "the log to name a peer and a reason", func() bool {
-		log, _ := os.ReadFile(v.process.log)
+		log, _ := os.ReadFile(v.process.Log)
 		return strings.Contains(string(log), "dropped a peer")
 	})
 }
@@ -243,8 +244,8 @@ func (n *network) endsMovedConnections(t *testing.T) {
 }
 
 func (n *network) keepsToGOMAXPROCS(t *testing.T) {
-	v := n.newVictim(t, func(args ...string) *process {
-		return launchWith(t, "env", append([]string{"GOMAXPROCS=2", program}, args...)...)
+	v := n.newVictim(t, func(args ...string) *testproc.Process {
+		return testproc.Start(t, nil, "env", append([]string{"GOMAXPROCS=2", program}, args...)...)
 	})
 	far := chain.Fields{Network: v.network, Height: 1 << 20, Weight: 1 << 20}
 	check(t, v.mustJoin(t, intruder.DialQUIC, 1).Send(&wire.Status{Best: far.Sign(sequencerKey)}))

@@ -17,6 +17,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -63,7 +64,7 @@ func TestBadInputGetsOneClearErrorAndLosesNothing(t *testing.T) {
 	}
 	refused(t, exitInUse, "in use", other.args("--listen", strings.Split(before.Addresses[0], "/p2p/")[0]))
 	survivesBadRequests(t, home)
-	if code := running.stop(syscall.SIGTERM); code != 0 {
+	if code := running.Stop(syscall.SIGTERM); code != 0 {
 		t.Fatalf("it exited with %d", code)
 	}
 
@@ -72,7 +73,7 @@ func TestBadInputGetsOneClearErrorAndLosesNothing(t *testing.T) {
 		check(t, os.WriteFile(path, []byte(text), 0o644))
 		return path
 	}
-	taken, err := net.Listen("tcp", randomLoopback()+":0")
+	taken, err := net.Listen("tcp", testproc.RandomLoopback()+":0")
 	check(t, err)
 	defer taken.Close()
 	ip, port, _ := net.SplitHostPort(taken.Addr().String())

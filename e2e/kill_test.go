@@ -22,6 +22,7 @@ import (
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -165,8 +166,8 @@ func writeGenesis(t *testing.T, g *chain.Genesis) string {
 // startSource runs a node that holds a generated history, behind a rate limit.
 func startSource(t *testing.T, keys refchain.Network, r *rateLimit) (*node.Node, *devseq.Sequencer) {
 	source, err := node.Start(seams.With(node.Config{
-		Genesis: keys.Genesis, DataDir: t.TempDir(), History: node.AllHistory, Submit: randomLoopback() + ":0",
-		Listen: "/ip4/" + randomLoopback() + "/udp/0/quic-v1", AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
+		Genesis: keys.Genesis, DataDir: t.TempDir(), History: node.AllHistory, Submit: testproc.RandomLoopback() + ":0",
+		Listen: "/ip4/" + testproc.RandomLoopback() + "/udp/0/quic-v1", AllowNet: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")},
 	}, seams.Seams{Machine: func(env machine.Env, honest func(machine.Env) machine.Machine) machine.Machine {
 		r.Env = env
 		r.Machine = honest(r)
@@ -191,7 +192,7 @@ func TestANodeKilledInEachStageResumesAndRequestsNothingThatItSaved(t *testing.T
 	victim, blocks := newPlace(t, writeGenesis(t, keys.Genesis)), int(*history)
 
 	var last api.Status
-	restart := func() *process {
+	restart := func() *testproc.Process {
 		p := launch(t, victim.args("--bootstrap", source.Addresses()[0])...)
 		s := awaitStatus(t, victim.Client, "the restart", func(api.Status) bool { return true })
 		if s.Head.Height < last.Head.Height || s.Saved.Headers < last.Saved.Headers || s.Saved.Bodies < last.Saved.Bodies || s.Saved.Diffs < last.Saved.Diffs {
@@ -205,7 +206,7 @@ func TestANodeKilledInEachStageResumesAndRequestsNothingThatItSaved(t *testing.T
 		await(t, "the "+stage, func() bool { return r.spent(stage) })
 		time.Sleep(unsavedWork + time.Second)
 		last = awaitStatus(t, victim.Client, "a status", func(api.Status) bool { return true })
-		p.stop(syscall.SIGKILL)
+		p.Stop(syscall.SIGKILL)
 		r.expect(last.Saved, true)
 	}
 	stall("headers", blocks/3, 0)
@@ -221,7 +222,7 @@ func TestANodeKilledInEachStageResumesAndRequestsNothingThatItSaved(t *testing.T
 		r.allow(math.MaxInt, math.MaxInt, []uint64{*history * 2 / 3, *history - 1}[i])
 		p := restart()
 		last = awaitStatus(t, victim.Client, "progress", moved)
-		p.stop(syscall.SIGKILL)
+		p.Stop(syscall.SIGKILL)
 		t.Logf("killed at height %d, having saved %+v", last.Head.Height, last.Saved)
 		r.expect(last.Saved, false)
 	}

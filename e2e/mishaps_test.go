@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 )
 
 // afterMounting makes the arguments by which unshare runs the program, after a script that mounts something at $0.
@@ -43,7 +44,7 @@ func TestAFullVolumeUnderAPartOfTheDataDirectoryIsReported(t *testing.T) {
 		if !strings.Contains(string(said), named) {
 			t.Errorf("of a node that is down, doctor said: %s", said)
 		}
-		launchWith(t, "unshare", afterMounting(t, small, at, home.args()...)...)
+		testproc.Start(t, nil, "unshare", afterMounting(t, small, at, home.args()...)...)
 		if report, found := home.awaitFinding(t, "disk-full"); *report.DiskFreeBytes > 200<<20 || !strings.Contains(found.Summary, named) {
 			t.Errorf("%d bytes are said to be free: %+v", *report.DiskFreeBytes, found)
 		}
@@ -65,7 +66,7 @@ func TestADirectoryThatIsMountedReadOnlyCanBeCheckedUnlessANodeRunsInIt(t *testi
 	running := launch(t, home.args()...)
 	awaitStatus(t, home.Client, "the node", anyStatus)
 	expect("check", exitInUse)
-	running.stop(syscall.SIGTERM)
+	running.Stop(syscall.SIGTERM)
 	expect("stats", 0)
 	expect("check", 0)
 	check(t, os.Remove(filepath.Join(home.datadir, "blocks", "LOCK"))) // as some backups do
@@ -81,9 +82,9 @@ func TestNodesThatShareAnIdentitySaySo(t *testing.T) {
 	address := awaitStatus(t, peer.Client, "the peer", anyStatus).Addresses[0]
 	first := launch(t, original.args()...)
 	awaitStatus(t, original.Client, "the node", anyStatus)
-	first.stop(syscall.SIGTERM)
+	first.Stop(syscall.SIGTERM)
 	check(t, os.CopyFS(clone.datadir, os.DirFS(original.datadir)))
-	twins := []*process{launch(t, original.args("--pin", address)...), launch(t, clone.args("--pin", address)...)}
+	twins := []*testproc.Process{launch(t, original.args("--pin", address)...), launch(t, clone.args("--pin", address)...)}
 	original.awaitFinding(t, "shared-identity")
-	await(t, "both logs to say so", func() bool { return twins[0].said("node.key") && twins[1].said("node.key") })
+	await(t, "both logs to say so", func() bool { return said(twins[0], "node.key") && said(twins[1], "node.key") })
 }

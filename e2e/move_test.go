@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
@@ -36,13 +37,13 @@ func piped(t *testing.T, input []byte, args ...string) string {
 	return string(out)
 }
 
-func expectToEndWith(t *testing.T, p *process, words string) {
+func expectToEndWith(t *testing.T, p *testproc.Process, words string) {
 	t.Helper()
 	select {
-	case <-p.exited:
+	case <-p.Exited:
 	case <-time.After(timeout):
 	}
-	if code := p.stop(syscall.SIGTERM); code == 0 || !bytes.Contains(tail(p.log), []byte(words)) {
+	if code := p.Stop(syscall.SIGTERM); code == 0 || !bytes.Contains(tail(p.Log), []byte(words)) {
 		t.Fatalf("it ended with %d, and should have said %q", code, words)
 	}
 }
@@ -102,7 +103,7 @@ func TestAChainMovesHereAndItsStateGoesInAndOut(t *testing.T) {
 	early := newPlace(t, in("genesis"))
 	stopped := launch(t, early.args("--bootstrap", address)...)
 	awaitStatus(t, early.Client, "the first state from a peer", func(s api.Status) bool { return s.Head == genesis.First() })
-	stopped.stop(syscall.SIGTERM)
+	stopped.Stop(syscall.SIGTERM)
 
 	key, err := seal.ReadKey(in("key"))
 	check(t, err)
@@ -151,7 +152,7 @@ func TestAChainMovesHereAndItsStateGoesInAndOut(t *testing.T) {
 	if status := expectTheState(archive); status.Base != genesis.First() {
 		t.Fatalf("an archive has skipped to block %s", status.Base)
 	}
-	stopped.stop(syscall.SIGTERM)
+	stopped.Stop(syscall.SIGTERM)
 	piped(t, nil, "db", "export", "--genesis", in("genesis"), "--datadir", archive.datadir, in("blocks"))
 	blocks, err := os.ReadFile(in("blocks"))
 	check(t, err)
@@ -167,7 +168,7 @@ func TestAChainMovesHereAndItsStateGoesInAndOut(t *testing.T) {
 	}
 	stopped = launch(t, archive.args("--snapshot", in("state"), "--history", "all")...)
 	awaitStatus(t, archive.Client, "the repair", func(status api.Status) bool { return status.Head == s.Head().Ref() && status.Base == genesis.First() })
-	stopped.stop(syscall.SIGTERM)
+	stopped.Stop(syscall.SIGTERM)
 
 	// A saved state starts a node, with its own checkpoint or with only the genesis.
 	advice := regexp.MustCompile(`--snapshot \S+ --checkpoint \S+`)
@@ -181,10 +182,10 @@ func TestAChainMovesHereAndItsStateGoesInAndOut(t *testing.T) {
 		node := launch(t, append(p.args("--bootstrap", address), args...)...)
 		expectTheState(p)
 		saved, _, _ := strings.Cut(advised[3], ":")
-		if log, _ := os.ReadFile(node.log); !bytes.Contains(log, []byte(`"fetching the state" at="`+saved)) {
+		if log, _ := os.ReadFile(node.Log); !bytes.Contains(log, []byte(`"fetching the state" at="`+saved)) {
 			t.Fatalf("with %s it did not take the state of block %s", args, saved)
 		}
-		node.stop(syscall.SIGKILL)
+		node.Stop(syscall.SIGKILL)
 		launch(t, p.args("--bootstrap", address)...)
 		expectTheState(p)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/seal"
 )
@@ -35,7 +36,9 @@ const (
 
 func anyStatus(api.Status) bool { return true }
 
-func (p *process) said(phrase string) bool { return strings.Contains(string(tail(p.log)), phrase) }
+func said(p *testproc.Process, phrase string) bool {
+	return strings.Contains(string(tail(p.Log)), phrase)
+}
 
 func TestAFailureToStartIsLoggedInTheChosenFormat(t *testing.T) {
 	testmark.Slow(t)
@@ -85,9 +88,9 @@ func TestANodeOutlivesAHangupAndSaysWhatToDoInstead(t *testing.T) {
 	node := launch(t, home.args()...)
 	awaitStatus(t, home.Client, "the node", anyStatus)
 	check(t, node.Process.Signal(syscall.SIGHUP))
-	await(t, "the log to answer the signal", func() bool { return node.said("restart the node to change them") })
+	await(t, "the log to answer the signal", func() bool { return said(node, "restart the node to change them") })
 	awaitStatus(t, home.Client, "the node", anyStatus)
-	if code := node.stop(syscall.SIGTERM); code != 0 {
+	if code := node.Stop(syscall.SIGTERM); code != 0 {
 		t.Errorf("it exited with %d", code)
 	}
 }
@@ -123,9 +126,9 @@ func TestAPeerCanBeBannedByTheIdInTheLogAndTheDoctorSaysSo(t *testing.T) {
 	address := awaitStatus(t, home.Client, "the node", anyStatus).Addresses[0]
 	peer := launch(t, away.args("--bootstrap", address)...)
 	awaitStatus(t, home.Client, "a peer", func(s api.Status) bool { return s.Peers != api.PeerCounts{} })
-	peer.stop(syscall.SIGTERM) // by the time that anyone reads a log, the peer has often left
+	peer.Stop(syscall.SIGTERM) // by the time that anyone reads a log, the peer has often left
 	awaitStatus(t, home.Client, "the peer to leave", func(s api.Status) bool { return s.Peers == api.PeerCounts{} })
-	log, err := os.ReadFile(node.log)
+	log, err := os.ReadFile(node.Log)
 	check(t, err)
 	logged := regexp.MustCompile(` peer=(\S+)`).FindSubmatch(log)
 	if logged == nil {
@@ -167,10 +170,10 @@ func TestAFullDiskAndABadOneHaveExitCodesOfTheirOwn(t *testing.T) {
 		{"ro", "read-only file system", "Check the disk", exitDiskError},
 	} {
 		args := newPlace(t, n.Genesis).args("--datadir", disk, "--bootstrap", n.Bootstrap[0])
-		node := launchWith(t, "unshare", onDisk(c.options, append([]string{program}, args...)...)...)
-		await(t, "the node to stop", func() bool { return node.said("tessel: ") })
-		<-node.exited
-		if code := node.ProcessState.ExitCode(); code != c.code || !node.said(c.reason) || !node.said(c.wayOut) {
+		node := testproc.Start(t, nil, "unshare", onDisk(c.options, append([]string{program}, args...)...)...)
+		await(t, "the node to stop", func() bool { return said(node, "tessel: ") })
+		<-node.Exited
+		if code := node.ProcessState.ExitCode(); code != c.code || !said(node, c.reason) || !said(node, c.wayOut) {
 			t.Errorf("on a disk with %s it exited with %d", c.options, code)
 		}
 	}
@@ -183,7 +186,7 @@ func TestADevnetStopsItsNodesWhenItsTerminalCloses(t *testing.T) {
 		t.Skip("under nohup a devnet carries on")
 	}
 	n := startDevnet(t, "--nodes", "1")
-	if code := n.process.stop(syscall.SIGHUP); code != 0 {
+	if code := n.process.Stop(syscall.SIGHUP); code != 0 {
 		t.Errorf("it exited with %d", code)
 	}
 	if syscall.Kill(n.Nodes[0].PID, 0) == nil {

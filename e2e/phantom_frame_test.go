@@ -33,7 +33,7 @@ func TestAStrangerCannotKeepANodeFromItsOneHonestPeer(t *testing.T) {
 	first := launch(t, honest.args("--bootstrap", n.Bootstrap[0])...)
 	awaitStatus(t, honest.Client, "some blocks", liveAt(blocks))
 	check(t, n.sequencer.Call(t.Context(), "dev_pause", map[string]any{}, nil))
-	first.stop(syscall.SIGTERM)
+	first.Stop(syscall.SIGTERM)
 
 	victim := newPlace(t, n.Genesis)
 	args := victim.args()

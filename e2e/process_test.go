@@ -6,17 +6,16 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/util/testport"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 )
 
 var history = flag.Uint64("history", 300, "how many blocks of history a new node catches up on")
@@ -49,46 +48,9 @@ func TestMain(m *testing.M) {
 	os.Exit(code)
 }
 
-// process is one run of the program.
-type process struct {
-	*exec.Cmd
-	log    string
-	exited chan struct{}
-}
-
-func launch(t testing.TB, args ...string) *process {
+func launch(t testing.TB, args ...string) *testproc.Process {
 	t.Helper()
-	return launchWith(t, program, args...)
-}
-
-func launchWith(t testing.TB, program string, args ...string) *process {
-	t.Helper()
-	log, err := os.CreateTemp(t.TempDir(), "log")
-	check(t, err)
-	defer log.Close()
-	p := &process{Cmd: exec.Command(program, args...), log: log.Name(), exited: make(chan struct{})}
-	p.Stdout, p.Stderr = log, log
-	check(t, p.Start())
-	go func() { p.Wait(); close(p.exited) }()
-	t.Cleanup(func() {
-		p.stop(syscall.SIGTERM)
-		if t.Failed() {
-			t.Logf("tessel %s said:\n%s", args[0], tail(p.log))
-		}
-	})
-	return p
-}
-
-// stop returns the exit code.
-func (p *process) stop(signal syscall.Signal) int {
-	p.Process.Signal(signal)
-	select {
-	case <-p.exited:
-	case <-time.After(timeout):
-		p.Process.Signal(syscall.SIGQUIT) // which logs where it hangs
-		<-p.exited
-	}
-	return p.ProcessState.ExitCode()
+	return testproc.Start(t, nil, program, args...)
 }
 
 func tail(path string) []byte {
@@ -103,7 +65,7 @@ type place struct {
 }
 
 func newPlace(t testing.TB, genesis string) place {
-	ip := randomLoopback()
+	ip := testproc.RandomLoopback()
 	rpc := fmt.Sprint(ip, ":", testport.Reserve(t))
 	p := place{client.New(rpc), genesis, filepath.Join(t.TempDir(), "data"), "/ip4/" + ip + "/udp/0/quic-v1", rpc}
 	t.Cleanup(p.Close)
@@ -112,10 +74,6 @@ func newPlace(t testing.TB, genesis string) place {
 
 func (p place) args(more ...string) []string {
 	return append([]string{"node", "--genesis", p.genesis, "--datadir", p.datadir, "--listen", p.listen, "--rpc", p.rpc, "--allow-net", "127.0.0.0/8"}, more...)
-}
-
-func randomLoopback() string {
-	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 }
 
 func await(t testing.TB, what string, condition func() bool) {

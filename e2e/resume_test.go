@@ -21,7 +21,7 @@ func TestADevnetCarriesOnWhereItStopped(t *testing.T) {
 	}
 	check(t, first.sequencer.Call(t.Context(), "dev_put", map[string]string{"key": "0x01", "value": "0x02"}, &put))
 	before := awaitStatus(t, first.nodes[0], "the put to be final", liveAt(put.Height+5))
-	first.process.stop(syscall.SIGTERM)
+	first.process.Stop(syscall.SIGTERM)
 
 	dir := filepath.Dir(first.Genesis)
 	check(t, os.Remove(filepath.Join(dir, "devnet.json")))

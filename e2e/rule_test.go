@@ -25,7 +25,7 @@ func (limit ruleBugLimit) Check(b *chain.Block) error {
 func TestAnImportDoesNotGetRoundAnEmbeddersRule(t *testing.T) {
 	testmark.Slow(t)
 	n, file := startDBBugNode(t), filepath.Join(t.TempDir(), "blocks")
-	n.process.stop(syscall.SIGTERM)
+	n.process.Stop(syscall.SIGTERM)
 	if code, said := n.db(t, "export", file); code != 0 {
 		t.Fatal(said)
 	}

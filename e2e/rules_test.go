@@ -166,7 +166,7 @@ func TestKeysChangeByTheRunbookWhileEveryNodeRuns(t *testing.T) {
 	away := newPlace(t, k.Genesis)
 	p := launch(t, away.args("--bootstrap", k.Bootstrap[0])...)
 	awaitStatus(t, away.Client, "a node that will be away", liveAt(1))
-	p.stop(syscall.SIGTERM)
+	p.Stop(syscall.SIGTERM)
 	oldDisk := filepath.Join(t.TempDir(), "old")
 	check(t, os.CopyFS(oldDisk, os.DirFS(away.datadir)))
 
@@ -187,7 +187,7 @@ func TestKeysChangeByTheRunbookWhileEveryNodeRuns(t *testing.T) {
 			}
 			return err == nil
 		})
-		process.stop(syscall.SIGTERM)
+		process.Stop(syscall.SIGTERM)
 		k.tessel("db", "check", "--genesis", p.genesis, "--datadir", p.datadir)
 	}
 	comesBack("a node that has missed every record", away)
@@ -325,7 +325,7 @@ func TestALoneSignerAndANodeWithoutPeersTakeARecord(t *testing.T) {
 	awaitStatus(t, alone.Client, "the record from its URL", func(s api.Status) bool { return s.Rules == 1 })
 
 	// A devnet carries on under the record that its node has saved.
-	k.process.stop(syscall.SIGTERM)
+	k.process.Stop(syscall.SIGTERM)
 	check(t, os.Remove(filepath.Join(filepath.Dir(k.Genesis), "devnet.json")))
 	k.network = startDevnetIn(t, filepath.Dir(k.Genesis), "--nodes", "1", "--interval", "100ms", "--block-bytes", "4000", "--finality-lag", "10")
 	k.awaitFinal(k.tip(t))

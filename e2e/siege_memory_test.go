@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 )
 
 // The state fills its share, and its chunks are cut far below the head (B1760).
@@ -16,13 +17,13 @@ func TestASmallNodeOnFullBlocksStaysWithinItsMemoryAmongHostilePeersAndCallers(t
 	n := startDevnet(t, "--nodes", "1", "--history", fmt.Sprint(blocks), "--finality-lag", "600", "--interval", "2s", "--block-bytes", fmt.Sprint(chain.MaxPayloadBytes))
 	awaitStatus(t, n.nodes[0], "the devnet", liveAt(blocks))
 	monitoring := newPlace(t, n.Genesis).rpc // the besieged port may refuse a scrape, or cut it short
-	v := n.newVictim(t, func(args ...string) *process { return launch(t, args...) }, "--memory", fmt.Sprint(memory), "--metrics", monitoring)
+	v := n.newVictim(t, func(args ...string) *testproc.Process { return launch(t, args...) }, "--memory", fmt.Sprint(memory), "--metrics", monitoring)
 	attackers := orders{v.address, v.network, v.rpc, everyThirdBlock(t, n.sequencer, blocks), "both"}.launch(t, lasting)
 	resident := 0.0
 	for end := time.Now().Add(lasting); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
 		resident = max(resident, metric(t, "http://"+monitoring, "process_resident_memory_bytes"))
 	}
-	if <-attackers.exited; !attackers.ProcessState.Success() {
+	if <-attackers.Exited; !attackers.ProcessState.Success() {
 		t.Fatal("the attackers failed")
 	}
 	t.Logf("it took %.0f MiB", resident/(1<<20))

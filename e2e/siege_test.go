@@ -20,6 +20,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/net/datagram"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 	"github.com/tessel-network/tessel/lab/callers"
 	"github.com/tessel-network/tessel/lab/intruder"
 	"github.com/tessel-network/tessel/segment"
@@ -127,14 +128,14 @@ func TestTheBesiegers(t *testing.T) {
 	<-ctx.Done()
 }
 
-func launchOn(t *testing.T, cores, program string, args ...string) *process {
+func launchOn(t *testing.T, cores, program string, args ...string) *testproc.Process {
 	if cores == "" {
-		return launchWith(t, program, args...)
+		return testproc.Start(t, nil, program, args...)
 	}
-	return launchWith(t, "taskset", append([]string{"-c", cores, program}, args...)...)
+	return testproc.Start(t, nil, "taskset", append([]string{"-c", cores, program}, args...)...)
 }
 
-func (o orders) launch(t *testing.T, lasting time.Duration) *process {
+func (o orders) launch(t *testing.T, lasting time.Duration) *testproc.Process {
 	text, err := json.Marshal(o)
 	check(t, err)
 	path := filepath.Join(t.TempDir(), "orders.json")
@@ -258,7 +259,7 @@ func TestASiege(t *testing.T) {
 		awaitStatus(t, node, "the devnet", liveAt(*history))
 	}
 	metricsAt := newPlace(t, n.Genesis).rpc
-	v := n.newVictim(t, func(args ...string) *process {
+	v := n.newVictim(t, func(args ...string) *testproc.Process {
 		return launchOn(t, *siegeCores, program, args...)
 	}, "--memory", fmt.Sprint(*siegeMemory), "--metrics", metricsAt)
 	read := func(name string) float64 { return metric(t, "http://"+metricsAt, name) }
@@ -281,7 +282,7 @@ func TestASiege(t *testing.T) {
 		t.Logf("%-13s lag %v (left alone: %v); %.2f cores; %.0f MiB resident, %.0f charged to peers; %.0f Mbit/s from peers, %.0f to them; %.0f dropped so far",
 			phase, lag, spared.take(), (read("process_cpu_seconds_total")-cpu)/seconds, resident/(1<<20), charged/(1<<20),
 			(read(in)-received)*8/1e6/seconds, (read(out)-sent)*8/1e6/seconds, read(`tessel_peer_events_total{event="dropped"}`))
-		<-attackers.exited
+		<-attackers.Exited
 		if !attackers.ProcessState.Success() {
 			t.Fatal("the attackers failed")
 		}
@@ -316,7 +317,7 @@ func TestASiegeOfANodeThatIsCatchingUp(t *testing.T) {
 	for _, phase := range []string{"calm", "peers"} {
 		t.Run(phase, func(t *testing.T) {
 			began := time.Now()
-			v := n.newVictimThat(t, func(s api.Status) bool { return len(s.Addresses) > 0 }, func(args ...string) *process {
+			v := n.newVictimThat(t, func(s api.Status) bool { return len(s.Addresses) > 0 }, func(args ...string) *testproc.Process {
 				return launchOn(t, *siegeCores, program, args...)
 			}, "--memory", fmt.Sprint(*siegeMemory))
 			orders{v.address, v.network, v.rpc, []chain.Ref{first.Ref()}, phase}.launch(t, *siegeFor)

@@ -70,7 +70,7 @@ func TestNoSealedBlockIsLostToAFullDiskAtTheSequencersNode(t *testing.T) {
 		if sealed, err := next(); err != nil {
 			refused = append(refused, sealed)
 		}
-		<-process.exited
+		<-process.Exited
 	}
 	at, _ := peer.Status(t.Context())
 	t.Logf("the node exited with %d; Seal failed %d times; the peer is at block %d", process.ProcessState.ExitCode(), len(refused), at.Head.Height)

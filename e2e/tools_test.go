@@ -25,6 +25,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testport"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 )
 
 // prometheus is the URL of a running one.
@@ -170,7 +171,7 @@ func TestTheARMReleaseCatchesUpAndProvesAValue(t *testing.T) {
 	const emulator, arm = "qemu-aarch64", "../dist/tessel-e2e-linux-arm64/tessel"
 	n := startDevnet(t, "--nodes", "3", "--interval", "500ms", "--history", "100", "--finality-lag", "30")
 	at := newPlace(t, n.Genesis)
-	node := launchWith(t, emulator, append([]string{arm}, at.args("--bootstrap", n.Bootstrap[0])...)...)
+	node := testproc.Start(t, nil, emulator, append([]string{arm}, at.args("--bootstrap", n.Bootstrap[0])...)...)
 	awaitStatus(t, at.Client, "it to catch up", liveAt(n.tip(t)))
 
 	check(t, n.sequencer.Call(t.Context(), "dev_put", map[string]chain.Bytes{"key": []byte("hello"), "value": []byte("world")}, nil))
@@ -180,7 +181,7 @@ func TestTheARMReleaseCatchesUpAndProvesAValue(t *testing.T) {
 	})
 	check(t, n.sequencer.Call(t.Context(), "dev_reorg", map[string]int{"depth": 5}, nil))
 	awaitStatus(t, at.Client, "it to follow a reorg", liveAt(n.tip(t)+1))
-	if code := node.stop(syscall.SIGTERM); code != 0 {
+	if code := node.Stop(syscall.SIGTERM); code != 0 {
 		t.Errorf("it exited with %d", code)
 	}
 }

@@ -38,7 +38,7 @@ func TestEncryptedBlocksPassThroughNodesOfTheLastRelease(t *testing.T) {
 	}
 	for _, m := range w.members {
 		m.await(t, func(s api.Status) bool { return s.Head == tip.Ref() })
-		if w.report(m); strings.Contains(m.said(), "segments are unusable") {
+		if w.report(m); strings.Contains(m.Said(), "segments are unusable") {
 			t.Errorf("%s could not use some segments", m.name)
 		}
 	}

@@ -35,7 +35,7 @@ func TestAnUpgradeAfterGoingBackKeepsWhatTheReleaseHasStoredSince(t *testing.T) 
 				}
 				check(t, certify(t.Context(), chain.SignCertificate(u.Genesis.Network(), last, u.FinalityKey)))
 				m.await(t, func(s api.Status) bool { return s.Finalized == last })
-				check(t, m.stop(syscall.SIGTERM))
+				check(t, end(m.Process, syscall.SIGTERM))
 			}
 			follow(old, u.Blocks[1:11])
 			run(t, "cp", "-a", dir+"/.", backup)

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/util/testport"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 )
 
 // version is the paths of one version's programs.
@@ -48,54 +47,18 @@ func run(t *testing.T, program string, args ...string) {
 	}
 }
 
-// process is one run of a program.
-type process struct {
-	cmd *exec.Cmd
-	log string
-}
-
-func launch(t *testing.T, name string, stdout io.Writer, program string, args ...string) process {
-	log, err := os.CreateTemp(t.TempDir(), "log")
-	check(t, err)
-	defer log.Close()
-	p := process{exec.Command(program, args...), log.Name()}
-	p.cmd.Stdout, p.cmd.Stderr = stdout, log
-	check(t, p.cmd.Start())
-	t.Cleanup(func() {
-		_ = p.stop(syscall.SIGKILL)
-		if said := p.said(); t.Failed() {
-			t.Logf("%s (%s) said:\n%s", name, program, said[max(0, len(said)-2000):])
-		}
-	})
-	return p
-}
-
-func (p process) stop(signal syscall.Signal) error {
-	_ = p.cmd.Process.Signal(signal)
-	return p.cmd.Wait()
-}
-
-func (p process) said() string {
-	text, _ := os.ReadFile(p.log)
-	return string(text)
-}
-
 // member is a node that keeps its directory, address and settings from one version to the next.
 type member struct {
 	*client.Client
-	process
+	*testproc.Process
 	name, submit string
 	data, flags  []string
-}
-
-func randomLoopback() string {
-	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250))
 }
 
 func reservedAt(t *testing.T, ip string) string { return fmt.Sprint(ip, ":", testport.Reserve(t)) }
 
 func newMember(t *testing.T, name, genesis string, flags ...string) *member {
-	ip := randomLoopback()
+	ip := testproc.RandomLoopback()
 	listen, rpc := fmt.Sprintf("/ip4/%s/udp/%d/quic-v1", ip, testport.Reserve(t)), reservedAt(t, ip)
 	m := &member{Client: client.New(rpc), name: name, submit: reservedAt(t, ip), data: []string{"--genesis", genesis, "--datadir", t.TempDir()}}
 	m.flags = append([]string{"--listen", listen, "--rpc", rpc, "--submit", m.submit, "--allow-net", "127.0.0.0/8"}, flags...)
@@ -105,7 +68,7 @@ func newMember(t *testing.T, name, genesis string, flags ...string) *member {
 
 func (m *member) start(t *testing.T, v version, flags ...string) api.Status {
 	t.Helper()
-	m.process = launch(t, m.name, nil, v.tessel, slices.Concat([]string{"node"}, m.data, m.flags, flags)...)
+	m.Process = testproc.Start(t, nil, v.tessel, slices.Concat([]string{"node"}, m.data, m.flags, flags)...)
 	return m.await(t, func(api.Status) bool { return true })
 }
 
@@ -118,4 +81,12 @@ func (m *member) await(t *testing.T, condition func(api.Status) bool) api.Status
 		s, err = m.Status(ctx)
 		return s
 	}, func(s api.Status) bool { return err == nil && condition(s) })
+}
+
+// end fails unless the exit is clean.
+func end(p *testproc.Process, signal syscall.Signal) error {
+	if p.Stop(signal) != 0 {
+		return fmt.Errorf("%s ended with %s", p.Path, p.ProcessState)
+	}
+	return nil
 }

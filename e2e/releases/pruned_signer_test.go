@@ -18,6 +18,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 	"github.com/tessel-network/tessel/proof"
 	"github.com/tessel-network/tessel/sequencer"
 	"github.com/tessel-network/tessel/sequencer/group"
@@ -108,7 +109,7 @@ func TestANewGroupTakesOverAChainFromAPrunedNode(t *testing.T) {
 	for range 3 {
 		public, key, err := ed25519.GenerateKey(nil)
 		check(t, err)
-		members, keys = append(members, group.Member{Key: public, Address: reservedAt(t, randomLoopback())}), append(keys, key)
+		members, keys = append(members, group.Member{Key: public, Address: reservedAt(t, testproc.RandomLoopback())}), append(keys, key)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	var standbys sync.WaitGroup

@@ -19,6 +19,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 )
 
 // The steps are those of the changelog.
@@ -123,7 +124,7 @@ func (w *network) report(m *member) api.Report {
 	w.t.Helper()
 	r, err := m.Report(w.t.Context())
 	check(w.t, err)
-	if _, failure, failed := strings.Cut(m.said(), "level=ERROR"); failed || r.Banned > 0 {
+	if _, failure, failed := strings.Cut(m.Said(), "level=ERROR"); failed || r.Banned > 0 {
 		w.t.Fatalf("%s has banned %d peers, and its first error is %.300q", m.name, r.Banned, failure)
 	}
 	return r
@@ -133,14 +134,14 @@ func (w *network) startSigner(v version, own *member) (stop func()) {
 	from, to := io.Pipe()
 	recorded := make(chan error, 1)
 	go func() { recorded <- errors.Join(w.recordBlocks(from), from.Close()) }()
-	p := launch(w.t, "the signer", to, v.sign, own.submit, w.signerDir)
-	return func() { check(w.t, errors.Join(p.stop(syscall.SIGTERM), to.Close(), <-recorded)) }
+	p := testproc.Start(w.t, to, v.sign, own.submit, w.signerDir)
+	return func() { check(w.t, errors.Join(end(p, syscall.SIGTERM), to.Close(), <-recorded)) }
 }
 
 func (w *network) restart(m *member, signal syscall.Signal, v version, flags ...string) {
 	w.t.Helper()
 	was := w.report(m)
-	if err := m.stop(signal); signal == syscall.SIGTERM {
+	if err := end(m.Process, signal); signal == syscall.SIGTERM {
 		check(w.t, err)
 	}
 	// The signer's reorgs lower the head by one.
@@ -183,7 +184,7 @@ func (w *network) finish(v version) {
 		w.report(m)
 	}
 	for _, m := range w.members {
-		check(w.t, m.stop(syscall.SIGTERM))
+		check(w.t, end(m.Process, syscall.SIGTERM))
 		run(w.t, v.tessel, append([]string{"db", "check"}, m.data...)...)
 	}
 	w.t.Logf("%d answers over %d blocks were right", w.judge(w.t), len(w.signed))

@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/util/testport"
+	"github.com/tessel-network/tessel/internal/util/testproc"
 )
 
 const finalityLag = 20
@@ -51,16 +52,7 @@ func (f *fleet) await(what string, condition func() bool) {
 
 // launch starts a process that ends with the test.
 func (f *fleet) launch(command ...string) (pid int) {
-	cmd := exec.Command(command[0], command[1:]...)
-	f.check(cmd.Start())
-	exited := make(chan error, 1)
-	go func() { exited <- cmd.Wait() }()
-	f.Cleanup(func() {
-		_ = cmd.Process.Signal(syscall.SIGCONT) // it may be paused, or gone
-		_ = cmd.Process.Signal(syscall.SIGTERM)
-		<-exited
-	})
-	return cmd.Process.Pid
+	return testproc.Start(f.T, nil, command[0], command[1:]...).Process.Pid
 }
 
 func startFleet(t *testing.T) *fleet {
