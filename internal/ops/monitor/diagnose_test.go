@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,6 +44,8 @@ func (e *evidence) disowns(first, last uint64) {
 func (e *evidence) dialledFrom(ip string, peers int) {
 	e.Peers.Peers = slices.Repeat([]peerset.PeerStatus{{Remote: netip.AddrPortFrom(netip.MustParseAddr(ip), 7340)}}, peers)
 }
+
+var overTCP = peerset.PeerStatus{Outbound: true, TCP: true}
 
 var ailments = []struct {
 	code  string // empty if nothing is wrong
@@ -146,6 +149,16 @@ var ailments = []struct {
 	{"", func(e *evidence) {
 		e.dialledFrom("198.51.100.1", 20)
 		e.Advertised = netip.MustParseAddr("203.0.113.7")
+	}},
+	{"udp-blocked", func(e *evidence) { e.UDP.Misses, e.Peers.Peers = 2, []peerset.PeerStatus{overTCP, overTCP} }},
+	{"", func(e *evidence) { e.UDP.Misses, e.Peers.Peers = 9, []peerset.PeerStatus{overTCP} }},
+	{"", func(e *evidence) {
+		e.UDP.Misses, e.Peers.Peers = 2, []peerset.PeerStatus{overTCP, overTCP, {Outbound: true}}
+	}},
+	{"udp-poor", func(e *evidence) { e.Peers.DistrustsUDP, e.Peers.Peers = true, []peerset.PeerStatus{overTCP, overTCP} }},
+	{"sends-refused", func(e *evidence) { e.UDP.Refused.Last, e.refusingSince = syscall.EPERM, e.At.Add(-time.Minute) }},
+	{"", func(e *evidence) { // for one second, a while ago
+		e.UDP.Refused.Last, e.UDP.Refused.Ago, e.refusingSince = syscall.EPERM, settleTime, e.At.Add(-settleTime-time.Second)
 	}},
 	{"damaged-data", func(e *evidence) { e.Chain.Counters.Damaged = 1 }},
 	{"small-buffer", func(e *evidence) { e.BufferBytes = 2 * 212_992 }},

@@ -3,8 +3,11 @@ package monitor
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/peers/peerset"
+	"github.com/tessel-network/tessel/internal/util/units"
 )
 
 // hiddenSources finds a balancer that puts its own address on what it forwards. On a private network, several nodes may well share one.
@@ -30,5 +33,51 @@ func hiddenSources(e evidence) *api.Finding {
 		fmt.Sprintf("%d of the %d peers that dialled this node seem to be at one private address. If those are not your own, a balancer hides their addresses, and the node can introduce none of them to others.", from[busiest], e.Peers.Inbound),
 		"Forward the port with the source address kept: `externalTrafficPolicy: Local` in Kubernetes, or the host's network in Docker.")
 	f.Detail = fmt.Sprintf("The address is %s.", busiest)
+	return f
+}
+
+// blockedUDP needs several dials to agree, since any one peer may have no UDP.
+func blockedUDP(e evidence) *api.Finding {
+	const leastDials = 2
+	var dialledTCP, dialledQUIC, acceptedQUIC int
+	for _, p := range e.Peers.Peers {
+		switch {
+		case p.Outbound && p.TCP:
+			dialledTCP++
+		case p.Outbound:
+			dialledQUIC++
+		case !p.TCP:
+			acceptedQUIC++
+		}
+	}
+	if e.UDP.Misses < leastDials || dialledTCP < leastDials || dialledQUIC > 0 || !e.settled() {
+		return nil
+	}
+	summary := fmt.Sprintf("None of the %d peers that the node has dialled answered over UDP, so it uses TCP, which is slower on long paths.", dialledTCP)
+	advice := fmt.Sprintf("Unless those peers have no UDP, let it out to any port. A firewall without state must also let it in to port %d, from which the node dials.", e.UDP.DialPort)
+	if acceptedQUIC > 0 {
+		summary += " Others do reach it over UDP, so a firewall without state probably drops the replies."
+		advice = fmt.Sprintf("Let UDP in to port %d, from which the node dials, and out to any port.", e.UDP.DialPort)
+	}
+	return finding(api.Warning, "udp-blocked", summary, advice)
+}
+
+func poorUDP(e evidence) *api.Finding {
+	if !e.Peers.DistrustsUDP || !slices.ContainsFunc(e.Peers.Peers, func(p peerset.PeerStatus) bool { return p.TCP }) {
+		return nil
+	}
+	return finding(api.Warning, "udp-poor", "UDP has delivered far less to this node than TCP, so it has moved peers to TCP.",
+		"The host or a firewall probably limits UDP, as a defence against floods. Ask for that to be lifted. The node goes back by itself.")
+}
+
+// refusedSends lets a few pass, as while a firewall is reloaded.
+func refusedSends(e evidence) *api.Finding {
+	r := e.UDP.Refused
+	if e.At.Add(-r.Ago).Sub(e.refusingSince) < settleTime || r.Last == nil || r.Ago > settleTime {
+		return nil
+	}
+	f := finding(api.Warning, "sends-refused", fmt.Sprintf("This machine has been refusing some of the node's UDP packets for %s.", units.Duration(e.At.Sub(e.refusingSince))),
+		"Check its firewall's rules for output, its routes, and whether its table of connections is full (nf_conntrack_max). The node takes those packets for lost.")
+	f.Detail = "The last error: " + r.Last.Error()
 	return f
 }

@@ -12,6 +12,8 @@ type waits struct {
 	// tipSince is when the node last lacked peers or was behind, and tipFrom the highest block that it knew of then.
 	tipSince time.Time
 	tipFrom  uint64
+	// refusingSince is when the machine had last refused no packet for settleTime, or else its first refusal after that.
+	refusingSince time.Time
 }
 
 func (w *waits) follow(before, now Sample) {
@@ -24,6 +26,9 @@ func (w *waits) follow(before, now Sample) {
 	}
 	if alone || now.Chain.UnseenCertified != before.Chain.UnseenCertified {
 		w.unseenSince = now.At
+	}
+	if r := before.UDP.Refused; r.Count == 0 || r.Ago > settleTime {
+		w.refusingSince = now.At
 	}
 	if first || alone || !now.atTip() {
 		w.tipSince, w.tipFrom = now.At, max(now.Chain.Head.Height, now.Chain.Target.Height)
