@@ -40,7 +40,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1325](bugs/B1325-real-costs.md) | A node with a slow disk and a thin link, or with a very slow disk, catches up late. | partly open | 5: P41, P42 |
 | [B1501](bugs/B1501-thin-publisher-answers-nobody.md) | Behind a publisher with about 500 kbit/s up, about one new network in twelve has nodes that are up to 18 s behind. | partly open | 5: P41 |
 | [B1880](bugs/B1880-full-block-outlasts-its-chunks.md) | A block or a run that takes over 20 s to leave a thin publisher, or over 8 s without UDP, can keep all nodes behind for a minute or two. | partly open | 5: P42 |
-| [B3760](bugs/B3760-region-taken-for-a-site.md) | If the paths into a region were briefly slow, and the sequencer moves soon afterwards under a heavy load, all nodes of that region can be 10 s behind and refuse queries. They recover by themselves. | open | 5: P42 |
 
 **These pass a bound, refuse without need, or break a lesser promise.**
 

@@ -20,7 +20,7 @@ Putting the idle timer back might restore the release's lucky draws. That would 
 | World 20159, takes 0 and 1 | take 1 | take 1 |
 | `crowded-site`, takes 0 to 7 | 4: takes 2 to 5 | **7: all but take 5** |
 
-**Today's program misses more often in `crowded-site`.** Chance gives so great a difference, in that direction, about one time in seven. No cause was found: a node that has never been live refuses whatever its budget says, so for most of these sites only the idle waking differs. But 4 of 4 further draws of today's were late too, which makes 11 of 12 against the release's 4 of 9. **So a regression is more likely than not, and is open.** To settle it, run some 30 draws of today's program with each budget.
+**Today's program misses more often in `crowded-site`.** Chance gives so great a difference, in that direction, about one time in seven. No cause was found: a node that has never been live refuses whatever its budget says, so for most of these sites only the idle waking differs. But 4 of 4 further draws of today's were late too, which makes 11 of 12 against the release's 4 of 9. So a regression seemed more likely than not. [Later draws](bugs/B39-sites.md) did not bear that out.
 
 | Test | Now | As strict as at `28fb20fa`? |
 |---|---|---|

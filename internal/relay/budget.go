@@ -6,13 +6,13 @@ import (
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 )
 
-// affords reports whether the budget for moves, or for pulls, has anything left. Each is charged its messages,
+// affords reports whether a budget has anything left. Moves and asks are charged their messages, and repairs are charged the asks
 // and the chunks that come twice. So lateness adds only a fixed share to the load that may be its cause.
-func (h *host) affords(budget *tokenbucket.Bucket) bool {
+func (h *host) affords(budget *tokenbucket.Bucket, saved time.Duration) bool {
 	rate := h.env.Link().Upkeep()
-	limit := tokenbucket.Limit{Rate: rate, Burst: rate * budgetBurst.Seconds()}
+	limit := tokenbucket.Limit{Rate: rate, Burst: rate * saved.Seconds()}
 	left := budget.Available(tokenbucket.At(h.env.Now()), limit)
-	budget.Forgive(limit.Scale(maxOverdraft))
+	budget.Forgive(tokenbucket.Limit{Burst: rate * (saved + maxOverdraft).Seconds()})
 	return left > 0
 }
 

@@ -48,9 +48,11 @@ const (
 	// A move and a pull take about so many bytes, with the messages that follow from them.
 	graftBytes = 1200
 	pullBytes  = 250
-	// That of budgetBurst can be saved up, and maxOverdraft times as much be spent at once.
-	budgetBurst  = 2 * time.Second
-	maxOverdraft = 1.5
+	// That of so long can be saved up, and that of maxOverdraft more be spent at once. When a third of the parents
+	// are lost at the peak, new ones and pulls bring the same chunks for half a second, which savedRepairs outlasts.
+	savedMessages = 2 * time.Second
+	savedRepairs  = 8 * time.Second
+	maxOverdraft  = time.Second
 
 	// Links are strained if the stream takes strainedShare of the uplink, or chunks jitter by strainedJitter.
 	strainedShare  = 1.0 / 3

@@ -1,9 +1,11 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -80,5 +82,55 @@ func TestASegmentThatManyLaterOnesHavePassedIsPulledOnABusyDownlink(t *testing.T
 	n.w.run(time.Second)
 	if pulls := heardOf[*wire.Pull](parents...); len(pulls) == 0 || pulls[0].Segment != segments[0].ID {
 		t.Errorf("the pulls were %v", pulls)
+	}
+}
+
+func TestSilentStripesMoveEvenWhileABacklogFillsTheDownlink(t *testing.T) {
+	w := newWorld(t)
+	n := w.newNode()
+	parents := n.suppliers(8, flight)
+	n.settle(parents...)
+	n.link.DownBusy, n.link.Down = true, float64(40*large)
+	var segments []*segment.Segment
+	for range 25 {
+		b := w.sign(large, large, large, large)
+		parents[0].announce(b)
+		segments = append(segments, b.segments...)
+	}
+	silent := slices.MaxFunc(parents, func(a, b *puppet) int { return a.granted.Len() - b.granted.Len() })
+	had := silent.granted.Len()
+	for _, s := range segments[:75] {
+		for _, p := range parents {
+			for stripe := range p.granted.Stripes() {
+				if p != silent {
+					p.pass(s.Chunk(stripe))
+				}
+			}
+		}
+		w.run(25 * time.Millisecond)
+	}
+	if silent.granted.Len() >= had {
+		t.Errorf("a parent that has sent nothing still has its %d stripes", had)
+	}
+}
+
+func TestAPublisherWithABacklogSendsTheSpareStripesLast(t *testing.T) {
+	for backlog, want := range map[time.Duration]int{0: segment.Chunks, time.Second: segment.Needed + 6} {
+		n := newWorld(t).newNode()
+		roots := n.suppliers(16, flight)
+		n.w.run(time.Second)
+		n.link.UpBacklog = backlog
+		n.publish(n.w.sign(large))
+		first, all := 0, 0
+		for _, p := range roots {
+			for _, priority := range p.priorities {
+				if all++; priority < machine.Yielding {
+					first++
+				}
+			}
+		}
+		if first != want || all != segment.Chunks {
+			t.Errorf("with a backlog of %v, %d of %d stripes go first", backlog, first, all)
+		}
 	}
 }

@@ -67,7 +67,7 @@ func (m *mesh) arrived(p *peer, pt *part, stripe int) (owed bool) {
 		}
 	}
 	if owed = m.parents[stripe] == p && !pt.arrivals.came.Has(stripe); owed {
-		p.parent.heardAt = m.env.Now()
+		p.parent.heardAt, m.cameAt[stripe] = m.env.Now(), m.env.Now()
 		pt.arrivals.came |= segment.Only(stripe)
 		pt.arrivals.age[stripe] = age(pt.manifest, m.env.Now())
 	}

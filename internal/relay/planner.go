@@ -86,7 +86,7 @@ func (m *mesh) plan() {
 
 // mayMove holds the moves that are only improvements to their budget, unless they are needed to relieve a shared link.
 func (p *planner) mayMove() bool {
-	return (p.affords(&p.moves) && !p.repair.saturated()) || p.site.queue > fullDelay
+	return p.affords(&p.moves, savedMessages) || p.site.queue > fullDelay
 }
 
 // proven counts the stripes that will come from parents that have delivered.
@@ -264,9 +264,10 @@ func (p *planner) improve(threshold time.Duration) bool {
 	var from *slot
 	var to int
 	free := p.bestFree()
+	onlySilent := p.repair.saturated() && p.site.queue <= fullDelay
 	for i := range p.slots {
 		s := &p.slots[i]
-		if s.parent == nil || s.next.parent != nil {
+		if s.parent == nil || s.next.parent != nil || (onlySilent && !p.isSilent(s)) {
 			continue
 		}
 		stripe, cost := p.bestFor(s, free)

@@ -50,7 +50,7 @@ func (r *repair) pull(pt *part, now time.Time) (next time.Time) {
 	if len(s.requests) == 0 && !slices.ContainsFunc(r.peers, r.answers) {
 		lacking = min(lacking, maxFirstPulled-1)
 	}
-	if lacking > 0 && r.affords(&r.asks) {
+	if lacking > 0 && r.affords(&r.asks, savedMessages) && r.affords(&r.repairs, savedRepairs) {
 		r.ask(pt, lacking+1, free, now)
 	}
 	next = now.Add(tickEvery)
@@ -209,6 +209,7 @@ func (r *repair) request(pt *part, p *peer, stripes segment.Set, count int, now 
 	q.dueAt = now.Add(p.RTT + r.transfer(pt) + r.margin.value() + r.mesh.jitter)
 	r.counters.Pulled += uint64(count)
 	r.asks.Spend(pullBytes)
+	r.repairs.Spend(pullBytes)
 	q.askedAt, q.asked, q.overdue = now, q.asked+count, false
 	if r.mesh.pullToll(p) > p.RTT+leastMargin {
 		r.tolledAt, r.luck = now, 2*r.env.Rand().Float64()

@@ -251,7 +251,7 @@ func (r *repair) wasted(p *peer, pt *part, c *segment.Chunk, owed bool) {
 		return
 	}
 	if s.surplus++; c.IsWhole() || s.surplus > len(r.mesh.slots)-segment.Needed {
-		r.asks.Spend(float64(c.Len()))
+		r.repairs.Spend(float64(c.Len()))
 	}
 }
 

@@ -78,9 +78,19 @@ func (m *mesh) watchSite() {
 	if blind && s.agreed && m.isLate() {
 		seen = max(seen, hearsayDelay)
 	}
+	if m.refutesFullLink(seen) {
+		s.queue, s.delay = s.queue/2, s.delay/2
+	}
 	s.queue = max(fade(s.queue, queueHalfLife), min(seen, maxSiteDelay))
 	s.delay = max(fade(s.delay, m.siteMemory(blind)), s.queue, min(m.importDelay(), m.siteLag(), maxSiteDelay))
 	s.watchedAt = now
+}
+
+// refutesFullLink reports that the node is late while the far paths have neither a queue nor losses. A link that held it
+// up would show one of those. So it is the rationing of imports that does, and that must end within a few ticks.
+func (m *mesh) refutesFullLink(seen time.Duration) bool {
+	late := m.isLate() || (m.repair.hasBacklog() && m.overdue > fullDelay) // on a fast chain the second shows sooner
+	return late && m.site.full() && !m.site.losing && seen < crowdedDelay
 }
 
 // siteMemory is the half-life of the site's delay. A toll that works hides the queue, and leaves the node on time.

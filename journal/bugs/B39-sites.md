@@ -8,7 +8,8 @@ A hundred nodes that start together behind a link of 9 Mbit/s need up to two min
 With large blocks, even a small site [may not be live 100 s after a cold start](#attempts-at-96fdad9a).
 [The budget for upkeep](../upkeep.md) has the latest figures. The rest of this page is from before [the modes were deleted](../one-relay.md).
 
-At `28fb20fa`, `crowded-site` refused for over half of its last minute in [4 of 9 simulated draws](../bounds-on-open-stalls.md). Since then it has in [11 of 12](../trial-of-the-checks.md), which is probably a regression.
+At `28fb20fa`, `crowded-site` refused for over half of its last minute in [4 of 9 simulated draws](../bounds-on-open-stalls.md). A later build did in [11 of 12](../trial-of-the-checks.md), which looked like a regression.
+On fresh draws, takes 10 to 16, `28fb20fa` did in three of seven and `1757ca8f` in two. So there is no sign that it has got worse: each is late in about half of all draws.
 
 The later fixes of [B200](B200-thin-bootstraps.md) and B997 seem to help. With both, the last node of `crowded-site` was live after 67 and 97 s in two simulated draws. With neither, 43 nodes never were, in two draws; in a third, on a slightly earlier build, it took 74 s.
 

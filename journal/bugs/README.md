@@ -789,7 +789,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3726](B3726-release-misses-a-member.md) | A release could report success without having reached a majority | fixed |
 | [B3740](B3740-blocks-waited-for-paced-checkpoints.md) | On a slow disk, blocks waited for checkpoints that had given way to them | fixed |
 | [B3741](B3741-sweep-lost-with-invalid-blocks.md) | The sweep's work was lost with every streamed block that had a wrong root | fixed |
-| [B3760](B3760-region-taken-for-a-site.md) | A region that once saw a queue stalls when the sequencer moves | open |
+| [B3760](B3760-region-taken-for-a-site.md) | A region that once saw a queue stalled when the sequencer moved | fixed |
 | [B3770](B3770-whole-tree-saved-after-a-fall.md) | Each fall of the budget made the next checkpoint write the whole tree | fixed |
 | [B3771](B3771-download-dropped-for-a-late-block.md) | A new node without room for two states drops its download if a block is 30 s late | fixed |
 | [B3790](B3790-retired-certificate-halts-without-the-record.md) | A retired key's certificate could halt a node that had lost its rules record | fixed |

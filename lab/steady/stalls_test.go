@@ -133,18 +133,13 @@ func TestAVeryThinPublisherSendsAFullBlockWithinItsBound(t *testing.T) {
 	shortfall{meanLag: 25, worstLag: 75, refusing: 58}.bound(t, run, verdict)
 }
 
-// About half of all seeds show it, so they are tried until one does. Each takes about 12 s of one core.
+// About half of all seeds showed B3760. Each takes about 12 s of one core.
 func TestARegionThatOnceSawAQueueKeepsUpWhenTheSequencerMoves(t *testing.T) {
 	testmark.Long(t)
 	const seeds = 10
 	s := scenarioAt(t, "../../scenarios/stalls/region-taken-for-a-site.yaml")
-	var run *record.Run
-	var verdict steady.Verdict
 	for seed := range uint64(seeds) {
-		run = simulate(t, s.Plan(1+seed))
-		if verdict = steady.Judge(run, run.From, run.End); !verdict.Passed() {
-			break
-		}
+		run := simulate(t, s.Plan(1+seed))
+		shortfall{}.judge(t, run, steady.Judge(run, run.From, run.End))
 	}
-	shortfall{bug: "B3760", always: true, meanLag: 1.2, worstLag: 16, refusing: 9}.judge(t, run, verdict)
 }

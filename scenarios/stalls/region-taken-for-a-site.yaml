@@ -1,6 +1,6 @@
 about: >
   Packets to and from a far region take 350 ms longer for a moment, so its nodes take themselves for a site behind a full link.
-  When the sequencer then moves, they lack stripes, and are slow to import more (B3760).
+  When the sequencer then moves, they lack stripes, and must soon import more (B3760).
 warmup: 12s
 blocks: 220
 settle: 2s
