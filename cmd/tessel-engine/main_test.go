@@ -50,7 +50,8 @@ func TestAFailureNamesItsSettingAndHasTesselsExitCode(t *testing.T) {
 func TestBothPortsGiveTheLagOfTheClientsHead(t *testing.T) {
 	follower := new(engineapi.Follower)
 	wallets, monitors := instrument(follower, http.NotFoundHandler())
-	follower.OnHead(7, time.Now().Add(-time.Second))
+	follower.OnHead(8, time.Now().Add(-time.Second))
+	follower.OnHead(7, time.Now().Add(-time.Minute))
 	for _, port := range []http.Handler{wallets, monitors} {
 		page := httptest.NewRecorder()
 		port.ServeHTTP(page, httptest.NewRequest(http.MethodGet, "/metrics", nil))

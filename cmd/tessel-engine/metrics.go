@@ -19,9 +19,12 @@ func instrument(follower *engineapi.Follower, proxy http.Handler) (wallets, moni
 	ours := promauto.With(prometheus.WrapRegistererWithPrefix("tessel_engine_", registry))
 	head := ours.NewGauge(prometheus.GaugeOpts{Name: "head_number", Help: "The last block that became the client's head, since it first caught up."})
 	lag := ours.NewHistogram(prometheus.HistogramOpts{Name: "head_lag_seconds", Help: "From a block's date, by the signer's clock, until it was the client's head.", Buckets: prometheus.ExponentialBuckets(0.005, 2, 14)})
+	var newest time.Time
 	follower.OnHead = func(number uint64, signed time.Time) {
-		head.Set(float64(number))
-		lag.Observe(max(0, time.Since(signed).Seconds()))
+		if head.Set(float64(number)); signed.After(newest) { // or else a client that has crashed is given it again
+			newest = signed
+			lag.Observe(max(0, time.Since(signed).Seconds()))
+		}
 	}
 	ours.NewGaugeFunc(prometheus.GaugeOpts{Name: "ready", Help: "1 if /readyz would succeed."}, func() float64 {
 		if follower.Ready() != nil {
