@@ -56,6 +56,9 @@ func TestQueuedReadsDoNotEachWaitForAClientThatHangs(t *testing.T) {
 			t.Error(err)
 		}
 	}
+	if _, err := f.Admit(); err == nil && f.gate.client.isStuck() {
+		t.Error("another read would be given to the client, and a WebSocket's would each wait in turn")
+	}
 	if calls.Load() > 2 { // one, unless this process has been paused between two reads
 		t.Errorf("they waited %d times", calls.Load())
 	}
