@@ -108,9 +108,9 @@ func (m *Hello) Fields(c *Codec) {
 	c.Bool(12, &m.Starved)
 	Uint(c, 13, &m.Rules.Number)
 	c.Fixed(14, m.Rules.Hash[:])
-	c.Bytes(15, &m.Version, MaxVersionBytes)
-	Uint(c, 16, &m.Height)
-	Uint(c, 17, &m.HeadTimeMs)
+	c.Bytes(16, &m.Version, MaxVersionBytes)
+	Uint(c, 17, &m.Height)
+	Uint(c, 18, &m.HeadTimeMs)
 }
 
 // Ping asks for a Pong.
