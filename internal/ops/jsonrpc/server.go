@@ -75,7 +75,6 @@ type Server struct {
 	callers   *callerTable
 	late      lateRefusals
 	pauses    pauseMeter
-	disk      diskWaits
 	memory    pools
 	stalls    atomic.Uint64 // connections that were closed for holding memory
 

@@ -126,7 +126,6 @@ func (t *task) demote() {
 	t.leave()
 	t.account = t.heavy
 	t.enter()
-	handOverPolling()
 }
 
 // beginMessage starts the count of what a message costs.
@@ -304,7 +303,6 @@ func OnDisk(ctx context.Context) func(read func()) {
 	}
 	return func(read func()) {
 		s := t.conn.server.scheduler
-		defer t.conn.server.disk.await()()
 		if t.since.IsZero() || !s.lend(t.account) {
 			read()
 			return
