@@ -110,7 +110,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [one-repair.md](one-repair.md) | One way to repair the swept store, and taking a snapshot with one pass of hashing |
 | [patching-at-the-head.md](patching-at-the-head.md) | Replacing a bad sector from a peer while the node stays live, and why any block's keys will do |
 | [cheaper-packets.md](cheaper-packets.md) | What a block costs outside the state, and why the node does not use Go's timers |
-| [one-reader.md](one-reader.md) | One goroutine for the sockets and the timers, and queries that made the whole process deaf |
+| [one-reader.md](one-reader.md) | One goroutine for the sockets and the timers, what a block and a query still cost, and a cure for queries that lost |
 | [default-memory.md](default-memory.md) | How the budget follows the state, and how nodes share a machine without knowing of each other |
 | [one-node.md](one-node.md) | What a block and a query cost one node, and why waking threads was most of it |
 | [cold-state.md](cold-state.md) | Halving the reads at the tip of a state nineteen times its memory, and what that costs in writing |

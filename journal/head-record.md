@@ -55,6 +55,17 @@ The version that was built refused in both cases. It let only the mark and the c
 But `TestNoPowerCutHasASoundDiskTakenForADamagedOne` failed, as it should: after a plain power cut, a node on a stopped chain waited for a block that perhaps nobody had. My wrong guess was that this was too rare to matter.
 But the log takes longest to sync, so nearly every cut during a commit would leave that state.
 
+A second look found no way round. A power cut can keep any subset of the writes of one round, so each of them must be harmless alone, and enough with any other lost:
+
+| Idea | Why not |
+|---|---|
+| The record inside the block's own write | Losing that one file then loses both |
+| The copies early, on the header | That is the first history, for 200 ms of each block |
+| The whole block in one copy | The other copy's mark binds, which is the first history, or it does not, and there is one copy |
+| One round unless the node runs with `--allow-stale-start` | The next start chooses that, and not this one |
+
+The whole block in both copies remains the only sound way. It would add a fifth to what a node writes, to save one fsync in a lag of 100 to 300 ms.
+
 On a cold state at the peak the root check takes 40 ms, and hides any of these.
 
 ## Details that mattered

@@ -183,4 +183,8 @@ Then `tessel node` itself took the place of `onenode scaled`, with default setti
 The rig's 540 MB are about the node's other shares, which are 549. That leaves nothing for the margin of 268: at the kill the node was within the 1,140 or so that it promises.
 The rig was left as it is, since a wider cgroup would also give the blocks more page cache, and there was no time to run a changed one. It should scale Go's limit as it scales the state's share.
 
+It now does. Go's limit is what the node sets at full size, less the part of the state's share that is not there. The cgroup has 820 MB beside the state's part of the machine, which is the other shares and the margin; a machine of 16 GB leaves 1,900.
+So that the wider cgroup is no kinder, the state's files are dropped from the page cache every 4 s, where the full-size machine would keep about 20 s of them.
+The release is built with three lines changed, so that its default share can be scaled too. It keeps all the page cache that the cgroup leaves, which is more than its share.
+
 **Still unknown:** whether the heap's excess is a few blocks' copies, at 15 MB each, or grows with the state. The first is likelier by reading, and harmless on 16 GB. The second would not fit there. Go's limit cannot help, since it takes that heap for live.

@@ -62,7 +62,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 Those that could have lost data or answered wrongly [have been tried](fates.md#sightings-that-were-settled-later). By reading, the rest cost only time or memory.
 
 - **A starved node waits longer for its roots than at `345deb1d`.** With two fifths of its machine's CPU withheld, one was 1.7 s behind at the peak [in one run of three](where-the-time-goes.md#on-eleven-machines-again), after B3740's fix. It has not been shown on one machine.
-- **The state's own heap can pass its share while a node is behind:** 411 MB of about 320, [in one run](keeping-the-disk-busy.md#what-grows-in-the-ten-minutes). That was not traced, and has no test. If the excess grows with the state, it could have a large node killed. `bench/peak.sh` allows its node no margin and does not scale Go's limit, so its long runs can end in a kill.
+- **The state's own heap can pass its share while a node is behind:** 411 MB of about 320, [in one run](keeping-the-disk-busy.md#what-grows-in-the-ten-minutes). That was not traced, and has no test. If the excess grows with the state, it could have a large node killed.
 - One start of a node after a power cut [hung for 40 s](trial-of-sending-ahead.md), in about 400. No log was kept.
 - `fast-day` once missed the limit just after its failover, with 747 ms against 700 (seed 81). That was not traced.
 - `store_storm.py` reports "P95 save failed" for a node that rightly has no final state yet. The job `store-storm` has not met that with its seed, but could.
@@ -188,7 +188,7 @@ The rest of this page lists limits and missed goals of speed. A model read each 
 
 - The store alone takes more CPU than the node's limits leave it, and cold it writes 17 MB for a full block, against 10 for the node ([why](cheaper-state.md#what-is-missed)).
 - A restart at 300 GB, after long at the peak, [probably misses its limit](trial-of-joining.md#a-restart-after-long-at-the-peak). One amid a replay loses up to a sixth of the state in work.
-- A block waits for two fsyncs, and [one cannot keep the promises](head-record.md#fewer-waits). Outside the state it takes [many times the CPU that it must](cheaper-packets.md#a-second-look-on-a-cold-state), mostly to wake threads.
+- A block waits for two fsyncs, and [one cannot keep the promises](head-record.md#fewer-waits). Outside the state it takes [many times the CPU that it must](one-reader.md#the-budget), in hundreds of small wake-ups.
 - The default memory budget has [not been tried](default-memory.md#sharing-a-machine) under cgroups of version 2, or with a state that is large enough to raise it.
 - A node with all its blocks reads every one of them to build a lost bucket, though a peer could have supplied it at once.
 - Taking a snapshot costs a node [a little more CPU](one-repair.md#taking-a-snapshot) than the limit of 8 s a GB, on a busy machine. It has not been measured on a quiet one, or cold.

@@ -19,7 +19,7 @@ The node shared eight cores with its neighbours and callers, and fell behind in 
 
 They come from the growth of the kernel's tables of descriptors. The benchmark opens its 1,000 sockets in the process that times the queries, so it has a table that grows too.
 With descriptor 4000 opened beforehand and inherited by both processes, the p99 was 6.9, 4.8, 5.3 and 16.2 ms. Without, in turn, it was 29, 53, 32 and 28 (`--depth 60 restart`, four cores each).
-Growing either table alone did not help, in two runs each on two shared cores. **Neither program grows its table at its start yet,** so the published miss stands.
+Growing either table alone did not help, in two runs each on two shared cores. Both programs [now grow theirs](one-reader.md#the-table-of-descriptors) when they start.
 
 ## What held
 
