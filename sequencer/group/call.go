@@ -50,6 +50,7 @@ type request struct {
 	Parcel    parcelID          `json:",omitzero"`
 	Forwarded bool              // to the leader, by another member
 	From      *Member           `json:",omitzero"` // the caller, by its own settings
+	Bounded   bool              `json:",omitzero"` // the caller knows its bound; see learner
 	Keys      []chain.Sequencer `json:",omitzero"` // the caller's
 	Record    *chain.Record     `json:",omitzero"`
 	Force     bool              `json:",omitzero"`
@@ -97,6 +98,7 @@ func (g *Group) call(ctx context.Context, to Member, r request) (response, error
 		return response{}, err
 	}
 	r.From, r.Keys, r.Format = &g.self, lastKeys(g.cfg.Genesis.Sequencers), int(g.links.format.Load())
+	_, r.Bounded = g.recovery.bound()
 	asked := time.Now()
 	got, err := exchange(ctx, conn, r)
 	if err == nil {
@@ -154,7 +156,9 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 		return reply, err
 	}
 	if r.From != nil {
-		g.fitness.learnKeys(*r.From, r.Keys)
+		if g.fitness.learnKeys(*r.From, r.Keys); !r.Bounded {
+			g.learner.noteStarting(*r.From)
+		}
 	}
 	if r.Chosen != (choice{}) {
 		g.ranking.choose(r.Chosen)

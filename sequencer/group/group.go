@@ -98,6 +98,7 @@ type Group struct {
 	metrics   *metrics
 
 	recovery   recovery
+	learner    learner
 	election   election
 	pace       pace
 	leadership leadership
@@ -135,6 +136,7 @@ func Open(cfg Config) (*Group, error) {
 	g.leadership.changed, g.leadership.failedAt = make(chan struct{}), map[string]logPosition{}
 	g.fitness.others = map[string]heardStanding{}
 	g.ranking.trips, g.ranking.offers = map[string][]time.Duration{}, map[string]offer{}
+	g.learner.members = map[string]lastRun{}
 	g.heard.Store(&answers{})
 	if err = g.openDir(); err == nil {
 		err = g.start()

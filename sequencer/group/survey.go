@@ -183,6 +183,7 @@ func (g *Group) survey(ctx context.Context) answers {
 			if ctx.Err() == nil && members.index(s.Member.String()) >= 0 && s.Member.ID() != g.self.ID() {
 				g.bursts.learn(s.Member, got, time.Since(began))
 				g.ranking.note(s.Member, got.trip)
+				g.learner.noteReport(s.Member, got.Report, began)
 				g.fitness.learn(s.Member, answer{got.Report, err}, began)
 			}
 			if got.Introduction != nil {

@@ -155,6 +155,9 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 		if held, _, _ := g.store.Open(stateName); m.PrevLogEntry == held.Index && m.PrevLogTerm == held.Term {
 			m.PrevLogEntry = 0
 		}
+		if len(m.Entries) > 0 {
+			return t.deliverEntries(rpc, m)
+		}
 	}
 	if standing.before(bound) {
 		return errNotVoting

@@ -1,0 +1,71 @@
+package group
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+// learner lets a standby of three commit an entry as soon as it has saved it, half a round trip before the leader can.
+// Raft sends only what the leader has saved, so an entry of the leader's own term is then on a majority.
+//
+// But the leader may have come back on an old disk while its message was on its way. It would have learnt nothing of the entry
+// from this member, and could elect the third. A member that starts calls every other before it votes. So after the save, the
+// leader must be known to have led that term since its last such call. Any later one hears of the entry. See journal/standbys-release.md.
+type learner struct {
+	mu      sync.Mutex
+	members map[string]lastRun // by ID
+}
+
+// lastRun is what shows whether a member has restarted.
+type lastRun struct {
+	startingAt time.Time // when it last called without knowing its bound
+	askedAt    time.Time // when it was last asked, and said that it leads
+	term       uint64    // in that answer
+}
+
+func (l *learner) edit(id string, edit func(*lastRun)) lastRun {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	run := l.members[id]
+	edit(&run)
+	l.members[id] = run
+	return run
+}
+
+// noteStarting must come before the caller's answer is made.
+func (l *learner) noteStarting(caller Member) {
+	l.edit(caller.ID(), func(run *lastRun) { run.startingAt = time.Now() })
+}
+
+func (l *learner) noteReport(of Member, theirs report, askedAt time.Time) {
+	l.edit(of.ID(), func(run *lastRun) {
+		if theirs.Leads && askedAt.After(run.askedAt) {
+			run.askedAt, run.term = askedAt, theirs.Term
+		}
+	})
+}
+
+func (l *learner) remembers(id string, term uint64) bool {
+	run := l.edit(id, func(*lastRun) {})
+	return run.term == term && run.askedAt.After(run.startingAt)
+}
+
+// deliverEntries gives Raft a leader's message, and then tells it of the commit if this member's save has completed one.
+func (t *transport) deliverEntries(rpc raft.RPC, m *raft.AppendEntriesRequest) error {
+	g, last := t.group, m.Entries[len(m.Entries)-1]
+	reply, err := tellRaft[raft.AppendEntriesResponse](g, m, nil)
+	if err != nil {
+		return err
+	}
+	rpc.Respond(reply, nil)
+	members := g.ownRoster()
+	isPair := len(members) == 3 && len(members.voters()) == 3 && members.index(g.self.String()) >= 0 && members.index(string(m.Addr)) >= 0
+	if reply.Success && last.Term == m.Term && isPair && g.learner.remembers(string(m.ID), m.Term) {
+		_, _ = tellRaft[raft.AppendEntriesResponse](g, &raft.AppendEntriesRequest{ // Raft refuses it in any later term
+			RPCHeader: m.RPCHeader, Term: m.Term, PrevLogEntry: last.Index, PrevLogTerm: last.Term, LeaderCommitIndex: last.Index,
+		}, nil)
+	}
+	return nil
+}
