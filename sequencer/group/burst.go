@@ -1,7 +1,6 @@
 package group
 
 import (
-	"cmp"
 	"crypto/cipher"
 	"crypto/rand"
 	"maps"
@@ -11,12 +10,14 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"github.com/tessel-network/tessel/chain"
 )
 
 // leastBurstBytes is what a new TCP connection sends at once. Smaller entries stay in Raft's messages.
 const leastBurstBytes = 14 << 10
 
-// A burst's urgency is its member's distance, and one of these.
+// A burst's urgency is how soon its member could answer for a full block, and one of these.
 const (
 	forCommit = iota * time.Hour
 	forCatchUp
@@ -65,13 +66,10 @@ type burst struct {
 	repairs int
 }
 
-// newBurst takes the uplink to carry what its fastest path does, and the least rate for each two members.
+// newBurst takes the uplink to carry the path's rate, and the least rate for each two members.
 func (b *bursts) newBurst(r *receiver, entry []byte, mbit int, purpose time.Duration) *burst {
-	made := &burst{entry: entry, to: r.at, mbit: mbit, uplinkMbit: leastMbit * len(b.receivers) / 2,
-		urgency: purpose + r.distance, sealer: newSealer(r.key), sent: make(chan struct{}), madeAt: time.Now()}
-	for _, other := range b.receivers {
-		made.uplinkMbit = max(made.uplinkMbit, other.mbit)
-	}
+	made := &burst{entry: entry, to: r.at, mbit: mbit, uplinkMbit: leastMbit * len(b.receivers) / 2, sealer: newSealer(r.key), sent: make(chan struct{}),
+		urgency: purpose + r.distance/callRoundTrips + onLink(chain.MaxPayloadBytes, mbit), madeAt: time.Now()}
 	rand.Read(made.id[:])
 	return made
 }
@@ -105,13 +103,13 @@ func (b *bursts) haveFailed(id string) bool {
 	return !r.listens() || (r.mbit == 0 && r.backoff > 0)
 }
 
-// sendAhead sends a proposed entry, to the nearest member first, while Raft saves it here.
+// sendAhead sends a proposed entry while Raft saves it here.
 // The entry is not committed, so it must not reach a machine that has left the group.
 func (b *bursts) sendAhead(entry []byte, members roster) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	maps.DeleteFunc(b.receivers, func(_ string, r *receiver) bool { return members.index(r.member.String()) < 0 })
-	for _, r := range slices.SortedFunc(maps.Values(b.receivers), func(r, s *receiver) int { return cmp.Compare(r.distance, s.distance) }) {
+	for _, r := range b.receivers {
 		if !r.level {
 			continue
 		}

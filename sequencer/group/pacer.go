@@ -121,10 +121,13 @@ func (p *pacer) write(s *sending) int {
 	return len(run) + count*ipBytes
 }
 
+func onLink(bytes, mbit int) time.Duration {
+	return time.Duration(8*bytes) * time.Microsecond / time.Duration(mbit)
+}
+
 // charge moves the clocks on by a run that was due at some time.
 func (p *pacer) charge(s *sending, due time.Time, bytes int) {
-	bits := time.Duration(8*bytes) * time.Microsecond
-	p.uplink, p.paths[s.to] = due.Add(bits/time.Duration(max(s.uplinkMbit, s.mbit))), due.Add(bits/time.Duration(s.mbit))
+	p.uplink, p.paths[s.to] = due.Add(onLink(bytes, max(s.uplinkMbit, s.mbit))), due.Add(onLink(bytes, s.mbit))
 	if len(s.pieces) == 0 {
 		p.waiting = slices.DeleteFunc(p.waiting, func(other *sending) bool { return other == s })
 		s.done()

@@ -37,7 +37,7 @@ func longestSends(t *testing.T, stall time.Duration, rates ...int) []time.Durati
 	testmark.OnFakeClock(t, func(t *testing.T) {
 		b, entry := &bursts{pacer: newPacer(&stallingSocket{stall: stall}), receivers: map[string]*receiver{}}, make([]byte, chain.MaxPayloadBytes)
 		for i, mbit := range rates {
-			b.receivers[string(rune(i))] = &receiver{rate: rate{mbit: mbit}, distance: time.Duration(i), at: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i))}
+			b.receivers[string(rune(i))] = &receiver{rate: rate{mbit: mbit}, distance: time.Duration(i) * time.Millisecond, at: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i))}
 		}
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()

@@ -88,7 +88,8 @@ func (b *bursts) raiseRate(to Member) {
 	for mbit := r.toProbe(time.Now()); mbit > 0 && r.listens(); mbit = r.toProbe(time.Now()) {
 		probe, roundTrip := b.newBurst(r, make([]byte, chain.MaxPayloadBytes), mbit, forProbe), r.distance/callRoundTrips
 		if mbit == leastMbit {
-			r.kept = appendLast(maxParcels, r.kept, probe)
+			// The blocks go by TCP meanwhile, and may themselves be the queue. So this one need only spare the heartbeats.
+			r.kept, roundTrip = appendLast(maxParcels, r.kept, probe), roundTrip+b.group.cfg.Timeout/5
 		}
 		b.mu.Unlock()
 		passed := b.passes(to, probe, roundTrip)
