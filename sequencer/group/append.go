@@ -47,7 +47,7 @@ func (g *Group) Append(e journal.Entry) <-chan error {
 			g.ranking.took(&g.ranking.commits, began)
 			g.leadership.stuckFor.Store(0)
 		} else if errors.Is(err, raft.ErrLeadershipTransferInProgress) {
-			g.doubtLead()
+			g.leadership.doubtLead()
 		} else if !errors.Is(err, journal.ErrRejected) && !errors.Is(err, journal.ErrUnknown) {
 			err = fmt.Errorf("%w: %w", journal.ErrUnknown, err)
 		}
@@ -72,7 +72,7 @@ func (g *Group) enqueue(p proposal) error {
 		return fmt.Errorf("it has %d bytes, and at most %d are allowed", len(p.data), maxEntryBytes)
 	case g.raft.State() != raft.Leader:
 		return raft.ErrNotLeader
-	case g.raft.LastIndex()+uint64(g.queued.Load()) >= g.raft.CommitIndex()+maxProposals:
+	case g.raft.LastIndex()+uint64(g.leadership.queued.Load()) >= g.raft.CommitIndex()+maxProposals:
 		return fmt.Errorf("%d entries are waiting for a majority already", maxProposals)
 	}
 	members := g.ownRoster()
@@ -81,30 +81,16 @@ func (g *Group) enqueue(p proposal) error {
 	}
 	g.bursts.sendAhead(p.data, members)
 	queuedAt, given := time.Now(), make(chan struct{})
-	previous := g.lastGiven.Swap(&given)
-	g.queued.Add(1)
+	previous := g.leadership.lastGiven.Swap(&given)
+	g.leadership.queued.Add(1)
 	go func() {
 		if previous != nil {
 			<-*previous
 		}
 		p.future <- g.raft.Apply(p.data, commitTimeout)
 		g.metrics.step("queue", "", queuedAt)
-		g.queued.Add(-1)
+		g.leadership.queued.Add(-1)
 		close(given)
 	}()
 	return nil
-}
-
-// await is a future's error, within a bounded time. Raft leaves some futures open when it shuts down.
-func (g *Group) await(future raft.Future) error {
-	done := make(chan error, 1)
-	go func() { done <- future.Error() }()
-	select {
-	case err := <-done:
-		return err
-	case <-time.After(commitTimeout):
-		return fmt.Errorf("no majority has saved it within %s", commitTimeout)
-	case <-g.ctx.Done():
-		return g.Err()
-	}
 }

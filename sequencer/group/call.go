@@ -80,9 +80,9 @@ type rejection struct{ error }
 
 func (r rejection) Unwrap() []error { return []error{r.error, journal.ErrRejected} }
 
-func (g *Group) call(ctx context.Context, to Member, r request) (response, error) {
-	if to.String() == g.self.String() {
-		return g.handle(ctx, r)
+func (v *surveyor) call(ctx context.Context, to Member, r request) (response, error) {
+	if to.String() == v.self.String() {
+		return v.handle(ctx, r)
 	}
 	limit := callTimeout
 	switch r.Op {
@@ -93,12 +93,12 @@ func (g *Group) call(ctx context.Context, to Member, r request) (response, error
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	conn, err := g.links.calls.dial(ctx, to)
+	conn, err := v.links.calls.dial(ctx, to)
 	if err != nil {
 		return response{}, err
 	}
-	r.From, r.Keys, r.Format = &g.self, lastKeys(g.cfg.Genesis.Sequencers), int(g.links.format.Load())
-	_, r.Bounded = g.recovery.bound()
+	r.From, r.Keys, r.Format = &v.self, lastKeys(v.cfg.Genesis.Sequencers), int(v.links.format.Load())
+	_, r.Bounded = v.recovery.bound()
 	asked := time.Now()
 	got, err := exchange(ctx, conn, r)
 	if err == nil {
@@ -169,39 +169,39 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 		reply.Report = g.report()
 	case opReport:
 		if reply.Report = g.report(); r.From != nil {
-			g.callers.note(*r.From)
-			reply.Introduction = g.introduce(*r.From, reply.Report)
+			g.surveyor.callers.note(*r.From)
+			reply.Introduction = g.surveyor.introduce(*r.From, reply.Report)
 		}
 	case opReach:
-		reply.FallsShort = g.fallsShort(r.End)
+		reply.FallsShort = g.operator.fallsShort(r.End)
 	case opFence:
-		reply.Report, err = g.fence(r.Decree.Term, r.Member)
+		reply.Report, err = g.operator.fence(r.Decree.Term, r.Member)
 	case opDecree:
-		err = g.enact(r.Decree)
+		err = g.operator.enact(r.Decree)
 	case opProbe:
 		began := time.Now()
 		_, err = g.inbox.take(r.Member, r.Parcel)
 		reply.Waited = time.Since(began)
 	case opStatus:
-		reply.Status = g.status(g.survey(ctx))
+		reply.Status = g.status(g.surveyor.survey(ctx))
 	case opInit:
-		err = g.found(ctx)
+		err = g.operator.found(ctx)
 	case opRelease:
-		err = g.release(ctx)
+		err = g.operator.release(ctx)
 	case opTrust:
-		err = g.trust(ctx)
+		err = g.operator.trust(ctx)
 	case opSettle:
 		if err = g.CheckFormat(journal.DecisionsFormat); err == nil { // since an older leader would not say why
-			err = g.atLeader(ctx, r)
+			err = g.operator.atLeader(ctx, r)
 		}
 	case opRules:
 		if err = g.CheckFormat(journal.RulesFormat); err == nil {
-			err = g.atLeader(ctx, r)
+			err = g.operator.atLeader(ctx, r)
 		}
 	case opOverrule:
-		err = g.overrule(ctx, r)
+		err = g.operator.overrule(ctx, r)
 	case opHandover, opAdd, opRemove:
-		err = g.atLeader(ctx, r)
+		err = g.operator.atLeader(ctx, r)
 	default:
 		err = fmt.Errorf("%s %q", unknownCommand, r.Op)
 	}

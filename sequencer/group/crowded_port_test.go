@@ -44,7 +44,7 @@ func TestSilentStrangersDoNotKeepMembersFromCallingEachOther(t *testing.T) {
 	c := runningCluster(t, 3)
 	from, to := c.machines[0], c.machines[1]
 	c.eventually("a call succeeds in calm", func() bool {
-		_, err := from.group().call(t.Context(), to.Member, request{Op: opReport})
+		_, err := from.group().surveyor.call(t.Context(), to.Member, request{Op: opReport})
 		return err == nil
 	})
 	holdSilently(t, to.Address, 5*maxInbound)

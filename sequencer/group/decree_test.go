@@ -55,11 +55,11 @@ func TestOfTwoReleasesOnlyOneWinsATerm(t *testing.T) {
 	c := newCluster(t, 3)
 	c.start(c.machines[0])
 	g := c.machines[0].group()
-	if err := g.spendVote(7, "first"); err != nil {
+	if err := g.transport.spendVote(7, "first"); err != nil {
 		t.Fatal(err)
 	}
-	c.refused(g.spendVote(7, "second"), "has come first")
-	c.refused(g.enact(decree{Term: 6, Roster: g.ownRoster()}), "has come first")
+	c.refused(g.transport.spendVote(7, "second"), "has come first")
+	c.refused(g.operator.enact(decree{Term: 6, Roster: g.ownRoster()}), "has come first")
 }
 
 func TestOnlyAMembersIntroductionByALaterLogIsFollowed(t *testing.T) {
@@ -71,7 +71,7 @@ func TestOnlyAMembersIntroductionByALaterLogIsFollowed(t *testing.T) {
 		at             logPosition
 		forged, stolen bool
 	}{"sound": {at: future}, "old": {at: now}, "forged": {at: future, forged: true}, "stolen": {at: future, stolen: true}} {
-		stranger, signer := c.newMachine(), &Group{self: issuer.Member, cfg: issuer.cfg}
+		stranger, signer := c.newMachine(), &surveyor{core: &core{self: issuer.Member, cfg: issuer.cfg}}
 		if try.forged {
 			signer.cfg = stranger.cfg
 		}
@@ -83,8 +83,8 @@ func TestOnlyAMembersIntroductionByALaterLogIsFollowed(t *testing.T) {
 		if try.stolen {
 			holder = c.newMachine()
 		}
-		admitted := judge.admits(holder.ID(), []*x509.Certificate{shown})
-		if _, asked := judge.callers.seen.Load(fmt.Sprint(stranger.Member)); admitted || asked != (name == "sound") {
+		admitted := judge.surveyor.admits(holder.ID(), []*x509.Certificate{shown})
+		if _, asked := judge.surveyor.callers.seen.Load(fmt.Sprint(stranger.Member)); admitted || asked != (name == "sound") {
 			t.Errorf("%s: admitted is %t, and asked is %t", name, admitted, asked)
 		}
 	}
@@ -102,7 +102,7 @@ func TestWhatADeadLeaderLeftInItsConnectionIsNotSavedAfterARelease(t *testing.T)
 	go func() {
 		defer sender.Close()
 		_ = binary.Write(sender, binary.BigEndian, journal.Position{})
-		_, _ = g.fence(7, "a release")
+		_, _ = g.operator.fence(7, "a release")
 		_, _ = io.Copy(sender, entries)
 	}()
 	_, err := g.transport.importJournal(&raft.InstallSnapshotRequest{Term: 6}, stream)

@@ -40,7 +40,7 @@ func TestOfCandidatesThatStandAtOnceOnlyTheBestGoesOnInTheFirstRound(t *testing.
 	for _, m := range c.machines[:3] {
 		m.cfg.Timeout = time.Hour
 		c.start(m)
-		m.group().setBound(0, logPosition{})
+		m.group().recovery.setBound(0, logPosition{})
 		m.group().election.hearLeader()
 	}
 	want := func(candidate, voter *machine, log uint64, want bool) {
@@ -116,5 +116,5 @@ func TestACandidateThatGetsADeadLeadersSnapshotMissesThatLeaderAgain(t *testing.
 	s.sendSnapshot(4)
 	s.eventually("it stands", func() bool { return s.g.raft.State() == raft.Candidate })
 	s.sendSnapshot(5)
-	s.eventually("it votes for another", func() bool { return s.g.spendVote(3, "another") == nil })
+	s.eventually("it votes for another", func() bool { return s.g.transport.spendVote(3, "another") == nil })
 }

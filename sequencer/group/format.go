@@ -38,10 +38,10 @@ func (g *Group) handleMember(ctx context.Context, r request) (response, error) {
 }
 
 // isTooOld goes by a member's last report.
-func (g *Group) isTooOld(id string) bool {
-	members := g.roster()
+func (v *surveyor) isTooOld(id string) bool {
+	members := v.roster()
 	i := members.index(id)
-	return i >= 0 && (*g.heard.Load())[members[i].Member.String()].err == errTooOld
+	return i >= 0 && (*v.heard.Load())[members[i].Member.String()].err == errTooOld
 }
 
 // digestOf stands for a member's keys in its answer to a ping. A leader of oldestRelease asks for it before each commit.
@@ -55,21 +55,21 @@ func errOutdated(format int) error {
 }
 
 // raiseFormat fails only if the member has stopped, or cannot read that format.
-func (g *Group) raiseFormat(to int) error {
-	if to <= int(g.links.format.Load()) {
+func (c *core) raiseFormat(to int) error {
+	if to <= int(c.links.format.Load()) {
 		return nil
-	} else if to > g.cfg.knows {
+	} else if to > c.cfg.knows {
 		return errOutdated(to)
 	}
 	var saving sync.WaitGroup // since a failing store ends its caller's goroutine
 	saving.Go(func() {
-		_ = g.store.saveState(func(v *savedState) { v.Format = max(v.Format, to) })
-		if format := g.store.format(); g.links.format.Swap(int64(format)) != int64(format) {
-			g.cfg.Log.Info("the group's log has a new format, so members of older releases are refused from now on", "format", format)
+		_ = c.store.saveState(func(v *savedState) { v.Format = max(v.Format, to) })
+		if format := c.store.format(); c.links.format.Swap(int64(format)) != int64(format) {
+			c.cfg.Log.Info("the group's log has a new format, so members of older releases are refused from now on", "format", format)
 		}
 	})
 	saving.Wait()
-	return g.Err()
+	return c.Err()
 }
 
 func (s *store) format() int {
@@ -79,15 +79,15 @@ func (s *store) format() int {
 }
 
 // followFormat takes the format that all of some members know, or that any has taken.
-func (g *Group) followFormat(members roster, heard answers) {
-	format := g.cfg.knows
+func (v *surveyor) followFormat(members roster, heard answers) {
+	format := v.cfg.knows
 	for _, s := range members {
 		format = min(format, heard.of(s).Knows)
 	}
 	for _, got := range heard {
 		format = max(format, got.Format)
 	}
-	_ = g.raiseFormat(format) // the others refuse a member that cannot
+	_ = v.raiseFormat(format) // the others refuse a member that cannot
 }
 
 // CheckFormat implements journal.Log.
@@ -96,8 +96,8 @@ func (g *Group) CheckFormat(format int) error {
 		return nil
 	}
 	var awaited []string
-	for _, s := range g.roster() {
-		if g.heard.Load().of(s).Knows < format {
+	for _, s := range g.surveyor.roster() {
+		if g.surveyor.heard.Load().of(s).Knows < format {
 			awaited = append(awaited, s.Member.Address)
 		}
 	}

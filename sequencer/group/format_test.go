@@ -109,7 +109,7 @@ func TestAJoiningMemberOfAnOlderReleaseHoldsBackANewKindOfEntry(t *testing.T) {
 		c.upgrade(m)
 	}
 	for _, m := range voters {
-		m.group().survey(t.Context())
+		m.group().surveyor.survey(t.Context())
 		_, err := c.settleAt(m)
 		c.refused(err, joining.Address)
 	}

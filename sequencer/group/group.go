@@ -18,7 +18,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,43 +76,31 @@ type Config struct {
 // Group is one member's end of a group. Its methods may be called by several goroutines at once.
 type Group struct {
 	Control
+	*core
 
-	cfg     Config
-	self    Member
-	ctx     context.Context // ends when the member stops, for the cause that Err returns
-	cancel  context.CancelCauseFunc
-	running sync.WaitGroup
-	lock    io.Closer
-	closed  sync.Once
-
+	lock     io.Closer
+	closed   sync.Once
 	logQueue *logqueue.Queue
 
-	store     *store
-	replica   *replica
-	links     *links
+	// These carry entries.
 	transport *transport
 	bursts    bursts
 	inbox     inbox
-	raft      *raft.Raft
-	metrics   *metrics
+	learner   learner
 
-	recovery   recovery
-	learner    learner
+	// These know the other members.
+	surveyor surveyor
+	recovery recovery
+	fitness  fitness
+	ranking  ranking
+	lag      lag
+
+	// These decide who leads.
 	election   election
-	pace       pace
 	leadership leadership
 	succession succession
-	callers    callers
-	issued     sync.Map // by ID
-	lag        lag
-	fitness    fitness
-	ranking    ranking
-	heard      atomic.Pointer[answers]          // in the last survey
-	commands   atomic.Pointer[journal.Commands] // of its sequencer
-	changing   sync.Mutex                       // is held while the members are changed
 
-	queued    atomic.Int64                  // proposals that Raft has yet to take
-	lastGiven atomic.Pointer[chan struct{}] // is closed when it has taken them all
+	operator operator
 }
 
 var _ journal.Log = (*Group)(nil)
@@ -127,17 +114,9 @@ func Open(cfg Config) (*Group, error) {
 	cfg.Listen, cfg.Timeout = cmp.Or(cfg.Listen, self.Address), cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Log, cfg.FS = cmp.Or(cfg.Log, slog.Default()), cmp.Or(cfg.FS, vfs.Default)
 	cfg.knows = cmp.Or(cfg.knows, journal.Format)
-	g := &Group{cfg: cfg, self: self}
-	g.Obey(nil)
+	g := newGroup(&core{cfg: cfg, self: self})
 	g.cfg.Log, g.logQueue = logqueue.Logger(cfg.Log) // or a leader whose log hangs would keep the lead
 	g.ctx, g.cancel = context.WithCancelCause(context.Background())
-	g.Control, g.metrics = Control{g.handle}, newMetrics(g)
-	g.recovery.obstacle = "it is asking the other members how far they are"
-	g.leadership.changed, g.leadership.failedAt = make(chan struct{}), map[string]logPosition{}
-	g.fitness.others = map[string]heardStanding{}
-	g.ranking.trips, g.ranking.offers = map[string][]time.Duration{}, map[string]offer{}
-	g.learner.members = map[string]lastRun{}
-	g.heard.Store(&answers{})
 	if err = g.openDir(); err == nil {
 		err = g.start()
 	}
@@ -146,6 +125,23 @@ func Open(cfg Config) (*Group, error) {
 		return nil, err
 	}
 	return g, nil
+}
+
+// newGroup gives each part those that it uses.
+func newGroup(c *core) *Group {
+	g := &Group{core: c}
+	g.Control, g.metrics, g.transport = Control{g.handle}, newMetrics(g), &transport{group: g, admitted: make(chan raft.RPC, 1)}
+	g.learner.members, g.fitness.others = map[string]lastRun{}, map[string]heardStanding{}
+	g.ranking.trips, g.ranking.offers = map[string][]time.Duration{}, map[string]offer{}
+	g.surveyor = surveyor{core: c, recovery: &g.recovery, lag: &g.lag, report: g.report, handle: g.handle, learn: g.learn}
+	g.recovery = recovery{core: c, surveyor: &g.surveyor, transport: g.transport, obstacle: "it is asking the other members how far they are"}
+	g.election = election{core: c, recovery: &g.recovery}
+	g.leadership = leadership{core: c, election: &g.election, changed: make(chan struct{}), failedAt: map[string]logPosition{}}
+	g.succession = succession{core: c, surveyor: &g.surveyor, election: &g.election, leadership: &g.leadership, fitness: &g.fitness, ranking: &g.ranking}
+	g.operator = operator{core: c, surveyor: &g.surveyor, recovery: &g.recovery, succession: &g.succession, transport: g.transport}
+	g.surveyor.heard.Store(&answers{})
+	g.Obey(nil)
+	return g
 }
 
 func (cfg Config) check() (self Member, _ error) {
@@ -219,7 +215,7 @@ func (g *Group) start() (err error) {
 	g.closeAtStop(g.links.listener)
 	g.startBursts()
 	log := hclog.FromStandardLogger(slog.NewLogLogger(g.cfg.Log.Handler(), slog.LevelDebug), &hclog.LoggerOptions{Name: "raft"})
-	g.transport = newTransport(g, log)
+	g.transport.open(log)
 	g.closeAtStop(g.transport)
 
 	config := raft.DefaultConfig()
@@ -236,7 +232,7 @@ func (g *Group) start() (err error) {
 	}
 	g.running.Go(func() {
 		<-g.ctx.Done()
-		g.announce(journal.Lead{})
+		g.leadership.announce(journal.Lead{})
 		// After a failure one of Raft's goroutines may wait for ever for another, which the store has ended.
 		if stopped := g.raft.Shutdown(); g.Err() == ErrClosed {
 			_ = stopped.Error()
@@ -251,12 +247,12 @@ func (g *Group) start() (err error) {
 		g.closeAtStop(socket)
 		g.running.Go(func() { serve(socket, answerer(g.ctx, g.handle)) })
 	}
-	g.running.Go(func() { g.links.accept(g.admits) })
+	g.running.Go(func() { g.links.accept(g.surveyor.admits) })
 	g.running.Go(func() { serve(g.links.calls, answerer(g.ctx, g.handleMember)) })
 	g.running.Go(g.transport.receive)
 	g.running.Go(g.watch)
-	g.running.Go(g.watchSilence)
-	g.running.Go(g.followLead)
+	g.running.Go(g.election.watchSilence)
+	g.running.Go(g.leadership.followLead)
 	g.running.Go(g.passUnattendedLead)
 	return nil
 }
@@ -280,40 +276,6 @@ func (g *Group) startBursts() {
 	g.running.Go(func() { g.bursts.run(g.ctx) })
 	g.running.Go(func() { g.inbox.receive(g.ctx, from) })
 }
-
-func (g *Group) closeAtStop(c io.Closer) {
-	g.running.Go(func() {
-		<-g.ctx.Done()
-		c.Close()
-	})
-}
-
-// stop ends the member's part in the group, for good. The others carry on as if it had died.
-func (g *Group) stop(cause error) {
-	if g.ctx.Err() == nil {
-		g.cfg.Log.Error("this member of the group has stopped", "error", cause)
-	}
-	g.cancel(cause)
-}
-
-// pause reports whether the member still runs.
-func (g *Group) pause(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-g.ctx.Done():
-		return false
-	}
-}
-
-// Journal implements journal.Log.
-func (g *Group) Journal() *journal.Journal { return g.replica.journal }
-
-// Done is closed when the member has stopped, as after a failed write.
-func (g *Group) Done() <-chan struct{} { return g.ctx.Done() }
-
-// Err is why the member has stopped, or nil while it runs.
-func (g *Group) Err() error { return context.Cause(g.ctx) }
 
 // Close stops the member and unlocks its directory. It returns the failure that had stopped it already, if any.
 // A leader should call PassLead first, which spares the others the wait for its silence.

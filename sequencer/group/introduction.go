@@ -50,12 +50,12 @@ type issued struct {
 }
 
 // introduce returns nil for one who is not in this member's log.
-func (g *Group) introduce(m Member, own report) []byte {
+func (v *surveyor) introduce(m Member, own report) []byte {
 	i := own.Roster.index(m.ID())
 	if i < 0 {
 		return nil
 	}
-	if value, ok := g.issued.Load(m.ID()); ok {
+	if value, ok := v.issued.Load(m.ID()); ok {
 		if last := value.(issued); last.term == own.Last.Term && reflect.DeepEqual(last.members, own.Roster) {
 			return last.certificate
 		}
@@ -63,15 +63,15 @@ func (g *Group) introduce(m Member, own report) []byte {
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{
 		CommonName: own.Roster[i].Member.String(), SerialNumber: fmt.Sprintf(positionFormat, own.Last.Term, own.Last.Index),
 	}}
-	signed, _ := x509.CreateCertificate(nil, template, &x509.Certificate{Subject: pkix.Name{CommonName: g.self.ID()}}, m.Key, g.cfg.Key)
-	g.issued.Store(m.ID(), issued{own.Last.Term, own.Roster, signed})
+	signed, _ := x509.CreateCertificate(nil, template, &x509.Certificate{Subject: pkix.Name{CommonName: v.self.ID()}}, m.Key, v.cfg.Key)
+	v.issued.Store(m.ID(), issued{own.Last.Term, own.Roster, signed})
 	return signed
 }
 
 // admits reports whether the holder of a key may connect. One that may not is asked for its
 // report all the same, if a member has introduced it by a later log than any that this one has heard of.
-func (g *Group) admits(id string, introductions []*x509.Certificate) bool {
-	latest := g.latest()
+func (v *surveyor) admits(id string, introductions []*x509.Certificate) bool {
+	latest := v.latest()
 	if latest.Roster.index(id) >= 0 {
 		return true
 	}
@@ -86,7 +86,7 @@ func (g *Group) admits(id string, introductions []*x509.Certificate) bool {
 		_, err := fmt.Sscanf(c.Subject.SerialNumber, positionFormat, &at.Term, &at.Index)
 		if err == nil && latest.Last.before(at) && m.UnmarshalText([]byte(c.Subject.CommonName)) == nil && m.ID() == id &&
 			ed25519.Verify(s.Member.Key, c.RawTBSCertificate, c.Signature) {
-			g.callers.note(m)
+			v.callers.note(m)
 		}
 	}
 	return false

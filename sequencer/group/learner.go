@@ -55,7 +55,7 @@ func (l *learner) remembers(id string, term uint64) bool {
 // deliverEntries gives Raft a leader's message, and then tells it of the commit if this member's save has completed one.
 func (t *transport) deliverEntries(rpc raft.RPC, m *raft.AppendEntriesRequest) error {
 	g, last := t.group, m.Entries[len(m.Entries)-1]
-	reply, err := tellRaft[raft.AppendEntriesResponse](g, m, nil)
+	reply, err := tellRaft[raft.AppendEntriesResponse](t, m, nil)
 	if err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func (t *transport) deliverEntries(rpc raft.RPC, m *raft.AppendEntriesRequest) e
 	members := g.ownRoster()
 	isPair := len(members) == 3 && len(members.voters()) == 3 && members.index(g.self.String()) >= 0 && members.index(string(m.Addr)) >= 0
 	if reply.Success && last.Term == m.Term && isPair && g.learner.remembers(string(m.ID), m.Term) {
-		_, _ = tellRaft[raft.AppendEntriesResponse](g, &raft.AppendEntriesRequest{ // Raft refuses it in any later term
+		_, _ = tellRaft[raft.AppendEntriesResponse](t, &raft.AppendEntriesRequest{ // Raft refuses it in any later term
 			RPCHeader: m.RPCHeader, Term: m.Term, PrevLogEntry: last.Index, PrevLogTerm: last.Term, LeaderCommitIndex: last.Index,
 		}, nil)
 	}

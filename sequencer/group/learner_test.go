@@ -24,7 +24,7 @@ func commitsLateEntry(t *testing.T, size int, meanwhile func(c *cluster, leader,
 		var others []*machine
 		leader, others = c.roles()
 		standby, term = others[0], leader.group().raft.CurrentTerm()
-		if standby.group().survey(t.Context()); !standby.group().learner.remembers(leader.ID(), term) {
+		if standby.group().surveyor.survey(t.Context()); !standby.group().learner.remembers(leader.ID(), term) {
 			return false
 		}
 		for _, m := range append(others[1:], leader) {
@@ -68,7 +68,7 @@ func TestAStandbyDoesNotCommitWhatItsLeaderMayHaveForgotten(t *testing.T) {
 	if commitsLateEntry(t, 3, func(c *cluster, leader, standby *machine) {
 		c.start(leader)
 		c.eventually("the leader has the standby's report", func() bool {
-			_, heard := leader.group().heard.Load().from(standby.Member)
+			_, heard := leader.group().surveyor.heard.Load().from(standby.Member)
 			return heard
 		})
 	}) {

@@ -17,20 +17,20 @@ import (
 const maxMembers = 6
 
 // settledRoster is a leader's roster once its earlier changes have committed, with the members' answers.
-func (g *Group) settledRoster(ctx context.Context) (roster, answers, error) {
-	heard := g.survey(ctx)
-	err := g.await(g.raft.Barrier(commitTimeout))
-	return g.ownRoster(), heard, err
+func (o *operator) settledRoster(ctx context.Context) (roster, answers, error) {
+	heard := o.surveyor.survey(ctx)
+	err := o.await(o.raft.Barrier(commitTimeout))
+	return o.ownRoster(), heard, err
 }
 
-func (g *Group) add(ctx context.Context, text string) error {
+func (o *operator) add(ctx context.Context, text string) error {
 	var m Member
 	if err := m.UnmarshalText([]byte(text)); err != nil {
 		return err
 	}
-	g.changing.Lock()
-	defer g.changing.Unlock()
-	members, heard, err := g.settledRoster(ctx)
+	o.changing.Lock()
+	defer o.changing.Unlock()
+	members, heard, err := o.settledRoster(ctx)
 	switch byKey, byAddress := members.index(m.ID()), members.index(m.Address); {
 	case err != nil:
 	case byAddress >= 0 && byAddress != byKey:
@@ -40,18 +40,18 @@ func (g *Group) add(ctx context.Context, text string) error {
 	case byKey < 0:
 		err = members.checkAllVote()
 	case byAddress < 0:
-		err = g.vacate(members, byKey, heard)
+		err = o.vacate(members, byKey, heard)
 	}
 	if err != nil {
 		return err
 	}
 	id, address := m.server()
-	return g.awaitChange(g.raft.AddNonvoter(id, address, 0, commitTimeout)) // a voter stays one
+	return o.awaitChange(o.raft.AddNonvoter(id, address, 0, commitTimeout)) // a voter stays one
 }
 
 // vacate takes the vote from a member that is to move. Its old machine may only be
 // cut off, and if the vote moved in one step, the old and the new could each make up a majority.
-func (g *Group) vacate(members roster, i int, heard answers) error {
+func (o *operator) vacate(members roster, i int, heard answers) error {
 	old, rest := members[i], members.without(i)
 	switch _, runs := heard.from(old.Member); {
 	case runs:
@@ -65,34 +65,34 @@ func (g *Group) vacate(members roster, i int, heard answers) error {
 	if len(members)%2 == 0 {
 		return fmt.Errorf("the group has %d members; finish adding or removing before you move one", len(members))
 	}
-	return g.awaitChange(g.raft.DemoteVoter(raft.ServerID(old.Member.ID()), 0, commitTimeout))
+	return o.awaitChange(o.raft.DemoteVoter(raft.ServerID(old.Member.ID()), 0, commitTimeout))
 }
 
-func (g *Group) promote(m Member) {
-	g.changing.Lock()
-	defer g.changing.Unlock()
-	if id, address := m.server(); g.ownRoster().index(m.String()) >= 0 {
-		change := g.raft.AddVoter(id, address, 0, commitTimeout)
+func (o *operator) promote(m Member) {
+	o.changing.Lock()
+	defer o.changing.Unlock()
+	if id, address := m.server(); o.ownRoster().index(m.String()) >= 0 {
+		change := o.raft.AddVoter(id, address, 0, commitTimeout)
 		// Raft sends the change before it counts the new voter, and so can miss its answer. It counts the next.
-		g.raft.Barrier(commitTimeout)
-		err := g.await(change)
-		g.cfg.Log.Info("giving a new member its vote", "member", m, "error", err)
+		o.raft.Barrier(commitTimeout)
+		err := o.await(change)
+		o.cfg.Log.Info("giving a new member its vote", "member", m, "error", err)
 	}
 }
 
-func (g *Group) remove(ctx context.Context, name string) error {
-	g.changing.Lock()
-	defer g.changing.Unlock()
-	m, err := g.removable(ctx, name)
+func (o *operator) remove(ctx context.Context, name string) error {
+	o.changing.Lock()
+	defer o.changing.Unlock()
+	m, err := o.removable(ctx, name)
 	if err != nil {
 		return err
 	}
-	return g.awaitChange(g.raft.RemoveServer(raft.ServerID(m.ID()), 0, commitTimeout))
+	return o.awaitChange(o.raft.RemoveServer(raft.ServerID(m.ID()), 0, commitTimeout))
 }
 
 // removable finds a member without which the group can go on.
-func (g *Group) removable(ctx context.Context, name string) (Member, error) {
-	members, heard, err := g.settledRoster(ctx)
+func (o *operator) removable(ctx context.Context, name string) (Member, error) {
+	members, heard, err := o.settledRoster(ctx)
 	switch i := members.index(name); {
 	case err != nil:
 		return Member{}, err
@@ -109,8 +109,8 @@ func (g *Group) removable(ctx context.Context, name string) (Member, error) {
 	}
 }
 
-func (g *Group) awaitChange(change raft.Future) error {
-	if err := g.await(change); err != nil {
+func (o *operator) awaitChange(change raft.Future) error {
+	if err := o.await(change); err != nil {
 		return fmt.Errorf("the change may yet take effect, so read the status, and repeat the command if need be: %w", err)
 	}
 	return nil

@@ -48,10 +48,10 @@ func TestEveryMemberCanBeReplaced(t *testing.T) {
 		c.eventually("it is added", func() bool { return asked.Add(t.Context(), added.Member) == nil })
 		c.eventually("the old one is removed", func() bool {
 			_ = asked.Remove(t.Context(), old.Address)
-			return !asked.isMember(old.ID())
+			return !asked.surveyor.isMember(old.ID())
 		})
 		if g := old.group(); g != nil {
-			_, err := g.call(t.Context(), c.machines[i+1].Member, request{Op: opReport})
+			_, err := g.surveyor.call(t.Context(), c.machines[i+1].Member, request{Op: opReport})
 			c.refused(err, "")
 		}
 		c.kill(old)
@@ -70,9 +70,9 @@ func TestOnlyPinnedKeysOfTheSameChainConnect(t *testing.T) {
 	gone.cfg.Genesis, gone.cfg.FS = refchain.NewNetwork(2).Genesis, vfs.NewCrashableMem()
 	for _, m := range []*machine{stranger, gone} {
 		c.start(m)
-		_, err := m.group().call(t.Context(), a.Member, request{Op: opReport})
+		_, err := m.group().surveyor.call(t.Context(), a.Member, request{Op: opReport})
 		c.refused(err, "")
-		_, err = a.group().call(t.Context(), gone.Member, request{Op: opReport})
+		_, err = a.group().surveyor.call(t.Context(), gone.Member, request{Op: opReport})
 		c.refused(err, "")
 		c.kill(m)
 	}
@@ -242,7 +242,7 @@ func TestALeaderWhoseHandoverIsStuckStops(t *testing.T) {
 				return true
 			} else if m.leads() { // as passLeadTo would, without its checks
 				_ = g.await(g.raft.LeadershipTransferToServer(gone.server()))
-				g.announce(journal.Lead{})
+				g.leadership.announce(journal.Lead{})
 			}
 		}
 		return false

@@ -66,7 +66,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	one := map[bool]uint64{true: 1}
 	g := m.group
-	own, status := g.report(), g.status(*g.heard.Load())
+	own, status := g.report(), g.status(*g.surveyor.heard.Load())
 	lead, _ := g.Lead()
 	gauge("leading", "Whether this member leads.", nil, one[lead.Mine])
 	gauge("has_leader", "Whether this member knows of a leader.", nil, one[lead.Leader != ""])

@@ -15,7 +15,7 @@ import (
 )
 
 // Obey implements journal.Log.
-func (g *Group) Obey(sequencer journal.Commands) { g.commands.Store(&sequencer) }
+func (g *Group) Obey(sequencer journal.Commands) { g.operator.commands.Store(&sequencer) }
 
 // obey has a sequencer, which may be nil, carry out a command.
 func obey(ctx context.Context, sequencer journal.Commands, r request) error {
@@ -36,13 +36,13 @@ func obey(ctx context.Context, sequencer journal.Commands, r request) error {
 const overruleTime = 5 * time.Second
 
 // overrule tries each leader for a while.
-func (g *Group) overrule(ctx context.Context, r request) error {
+func (o *operator) overrule(ctx context.Context, r request) error {
 	for began := time.Now(); ; {
-		err := g.atLeader(ctx, r)
+		err := o.atLeader(ctx, r)
 		if err != nil && strings.Contains(err.Error(), unknownCommand) {
 			err = rejection{fmt.Errorf("the leader runs release %s, which cannot overrule; upgrade it", oldestRelease)}
 		}
-		if !errors.Is(err, journal.ErrRejected) || r.Forwarded || time.Since(began) > overruleTime || ctx.Err() != nil || !g.pause(retryPause) {
+		if !errors.Is(err, journal.ErrRejected) || r.Forwarded || time.Since(began) > overruleTime || ctx.Err() != nil || !o.pause(retryPause) {
 			return err
 		}
 	}

@@ -30,19 +30,19 @@ type pace struct {
 }
 
 // noteElection takes a request for a vote, from or to this member.
-func (g *Group) noteElection(m *raft.RequestVoteRequest, own bool) {
-	p := &g.pace
+func (e *election) noteElection(m *raft.RequestVoteRequest, own bool) {
+	p := &e.pace
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.ledHere = own || (p.ledHere && m.Term <= p.term)
 	if m.LeadershipTransfer || m.Term <= p.term {
 		return
 	}
-	if p.term == 0 || p.ledAt.Sub(p.since) > shortLeadTimeouts*g.cfg.Timeout<<p.doublings {
+	if p.term == 0 || p.ledAt.Sub(p.since) > shortLeadTimeouts*e.cfg.Timeout<<p.doublings {
 		p.short = 0
 	} else if p.short++; p.short >= shortLeads && p.doublings < maxDoublings {
 		p.doublings++
-		g.cfg.Log.Warn("leaders are lost as soon as they are elected, so this member waits longer for the next; check the members' processors and links", "timeout", g.cfg.Timeout<<p.doublings)
+		e.cfg.Log.Warn("leaders are lost as soon as they are elected, so this member waits longer for the next; check the members' processors and links", "timeout", e.cfg.Timeout<<p.doublings)
 	}
 	p.term, p.since = m.Term, time.Now()
 }
@@ -58,11 +58,11 @@ func (p *pace) noteLeader(isSelf bool) {
 
 // timeouts are how long this member waits for a follower and for a leader. One that has lost its own lead
 // stands again as soon as ever, since the others may still be waiting for it. Raft also spaces heartbeats by the second.
-func (g *Group) timeouts() (lease, silence time.Duration) {
-	g.pace.mu.Lock()
-	defer g.pace.mu.Unlock()
-	if lease = g.cfg.Timeout << g.pace.doublings; g.pace.ledHere {
-		return lease, g.cfg.Timeout
+func (e *election) timeouts() (lease, silence time.Duration) {
+	e.pace.mu.Lock()
+	defer e.pace.mu.Unlock()
+	if lease = e.cfg.Timeout << e.pace.doublings; e.pace.ledHere {
+		return lease, e.cfg.Timeout
 	}
 	return lease, lease
 }
@@ -80,8 +80,8 @@ type beat struct {
 // Raft is given a refusal in its place. That counts as contact, but acknowledges nothing.
 func (t *transport) heartbeat(id raft.ServerID, to raft.ServerAddress, m *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
 	g := t.group
-	lease, _ := g.timeouts()
-	earlier, _ := g.pace.beats.LoadAndDelete(id)
+	lease, _ := g.election.timeouts()
+	earlier, _ := g.election.pace.beats.LoadAndDelete(id)
 	if lease == g.cfg.Timeout {
 		return t.urgent.AppendEntries(id, to, m, reply)
 	}
@@ -100,7 +100,7 @@ func (t *transport) heartbeat(id raft.ServerID, to raft.ServerAddress, m *raft.A
 			return b.err
 		case <-time.After(g.cfg.Timeout / 10):
 			if time.Since(b.sentAt) < lease {
-				g.pace.beats.Store(id, b)
+				g.election.pace.beats.Store(id, b)
 				*reply = raft.AppendEntriesResponse{Term: m.Term}
 				return nil
 			}

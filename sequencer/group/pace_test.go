@@ -37,7 +37,7 @@ func TestBlocksAreConfirmedThoughEveryAnswerComesAfterTheTimeout(t *testing.T) {
 	c.commit(10)
 	leader, others := c.roles()
 	for _, m := range others { // a leader must also last if it is elected at the longest timeout
-		p := &m.group().pace
+		p := &m.group().election.pace
 		p.mu.Lock()
 		p.doublings = maxDoublings
 		p.mu.Unlock()
@@ -50,7 +50,7 @@ func TestBlocksAreConfirmedThoughEveryAnswerComesAfterTheTimeout(t *testing.T) {
 
 func TestTheTimeoutGrowsOnlyWhileLeadersAreLostAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g, term := &Group{cfg: Config{Timeout: DefaultTimeout, Log: slog.New(slog.DiscardHandler)}}, uint64(0)
+		g, term := newGroup(&core{cfg: Config{Timeout: DefaultTimeout, Log: slog.New(slog.DiscardHandler)}}), uint64(0)
 		for _, step := range []struct {
 			leads    int
 			handover bool
@@ -66,12 +66,12 @@ func TestTheTimeoutGrowsOnlyWhileLeadersAreLostAtOnce(t *testing.T) {
 		} {
 			for range step.leads {
 				term++
-				g.noteElection(&raft.RequestVoteRequest{Term: term, LeadershipTransfer: step.handover}, false)
+				g.election.noteElection(&raft.RequestVoteRequest{Term: term, LeadershipTransfer: step.handover}, false)
 				for began := time.Now(); time.Since(began) <= step.each; time.Sleep(retryPause) {
-					g.pace.noteLeader(false)
+					g.election.pace.noteLeader(false)
 				}
 			}
-			if lease, silence := g.timeouts(); lease != step.timeouts*DefaultTimeout || silence != lease {
+			if lease, silence := g.election.timeouts(); lease != step.timeouts*DefaultTimeout || silence != lease {
 				t.Errorf("after %+v the timeouts are %s and %s", step, lease, silence)
 			}
 		}

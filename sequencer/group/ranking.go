@@ -166,14 +166,14 @@ func (r *ranking) endPeriod(leads bool, term uint64) {
 }
 
 // improveLead follows each survey.
-func (g *Group) improveLead(heard answers) {
-	lead, _ := g.Lead()
-	if heir, ok := g.ranking.consider(lead.Mine, lead.Term, g.self, g.ownRoster(), heard); ok {
-		own, _ := heard.from(g.self)
-		g.cfg.Log.Info("passing the lead to a member that should commit sooner", "address", heir.Address, "round_trip", own.Reach, "slow_by", own.Drag)
-		g.running.Go(func() {
-			if err := g.passLeadTo(g.ctx, heir, true); err != nil {
-				g.cfg.Log.Info("that member has not taken the lead", "error", err)
+func (h *succession) improveLead(heard answers) {
+	lead, _ := h.leadership.told()
+	if heir, ok := h.ranking.consider(lead.Mine, lead.Term, h.self, h.ownRoster(), heard); ok {
+		own, _ := heard.from(h.self)
+		h.cfg.Log.Info("passing the lead to a member that should commit sooner", "address", heir.Address, "round_trip", own.Reach, "slow_by", own.Drag)
+		h.running.Go(func() {
+			if err := h.passLeadTo(h.ctx, heir, true); err != nil {
+				h.cfg.Log.Info("that member has not taken the lead", "error", err)
 			}
 		})
 	}

@@ -75,7 +75,7 @@ func TestTheLeadLeavesAFarMemberThatHasInheritedIt(t *testing.T) {
 	c.eventually("the far member leads", func() bool {
 		leader, _ := c.roles()
 		if leader != far {
-			_ = leader.group().passLeadTo(t.Context(), far.Member, false) // it is tried again
+			_ = leader.group().succession.passLeadTo(t.Context(), far.Member, false) // it is tried again
 		}
 		return leader == far
 	})

@@ -27,6 +27,10 @@ import (
 //
 // Neither relies on a clock. The bound may be an entry that only one member has, and then loses: see lowerBound.
 type recovery struct {
+	*core
+	surveyor  *surveyor
+	transport *transport
+
 	askedIn  sync.Map    // from a candidate's ID to the last term in which it has asked for a vote since this start
 	released atomic.Bool // by the operator, since this start
 
@@ -97,26 +101,26 @@ func (r *recovery) explain(own report) string {
 }
 
 // recover reports whether the bound is known, by these answers or before.
-func (g *Group) recover(heard answers) bool {
-	if _, known := g.recovery.bound(); known {
+func (r *recovery) recover(heard answers) bool {
+	if _, known := r.bound(); known {
 		return true
 	}
-	members := g.roster()
+	members := r.surveyor.roster()
 	var term uint64
 	var bound logPosition
 	var empty []string
-	witnesses := g.witnesses(members, heard)
+	witnesses := r.witnesses(members, heard)
 	for _, s := range witnesses {
 		theirs, ok := heard.from(s.Member)
 		promised := later(theirs.Last, theirs.Bound)
-		term, bound = max(term, theirs.Term), later(later(bound, promised), g.recovery.noteCommitted(theirs.Committed))
+		term, bound = max(term, theirs.Term), later(later(bound, promised), r.noteCommitted(theirs.Committed))
 		if ok && s.Voter && promised == (logPosition{}) {
 			empty = append(empty, s.Member.Address)
 		}
 	}
 	// The address in the log may be another name of this machine, and then this member has answered there.
-	if i := members.index(g.self.ID()); i >= 0 && heard.of(members[i]).Address != g.self.Address {
-		return g.keepWaiting(misplaced(g.self, members[i].Member))
+	if i := members.index(r.self.ID()); i >= 0 && heard.of(members[i]).Address != r.self.Address {
+		return r.keepWaiting(misplaced(r.self, members[i].Member))
 	}
 	var obstacle string
 	switch silent := witnesses.silent(heard); {
@@ -125,17 +129,17 @@ func (g *Group) recover(heard answers) bool {
 	case len(empty) >= members.majority() && firstEntry.before(bound):
 		obstacle = fmt.Sprintf("a majority has lost its disks (%s), and may have lost confirmed blocks; %s", strings.Join(empty, " and "), releaseAdvice)
 	default:
-		return g.setBound(term, bound)
+		return r.setBound(term, bound)
 	}
 	for _, s := range members {
 		if theirs, _ := heard.from(s.Member); theirs.Leads {
-			if confirmed, err := g.call(g.ctx, s.Member, request{Op: opConfirm}); err == nil {
-				g.recovery.noteCommitted(confirmed.Report.Committed)
-				return g.setBound(confirmed.Report.Term, confirmed.Report.Last)
+			if confirmed, err := r.surveyor.call(r.ctx, s.Member, request{Op: opConfirm}); err == nil {
+				r.noteCommitted(confirmed.Report.Committed)
+				return r.setBound(confirmed.Report.Term, confirmed.Report.Last)
 			}
 		}
 	}
-	return g.keepWaiting(obstacle)
+	return r.keepWaiting(obstacle)
 }
 
 func misplaced(machine, member Member) string {
@@ -144,13 +148,13 @@ func misplaced(machine, member Member) string {
 }
 
 // keepWaiting notes why the bound is not known, and returns false.
-func (g *Group) keepWaiting(obstacle string) bool {
-	g.recovery.mu.Lock()
-	defer g.recovery.mu.Unlock()
-	if obstacle != g.recovery.obstacle && g.ctx.Err() == nil {
-		g.cfg.Log.Warn("this member does not vote yet", "reason", obstacle)
+func (r *recovery) keepWaiting(obstacle string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if obstacle != r.obstacle && r.ctx.Err() == nil {
+		r.cfg.Log.Warn("this member does not vote yet", "reason", obstacle)
 	}
-	g.recovery.obstacle = obstacle
+	r.obstacle = obstacle
 	return false
 }
 
@@ -159,14 +163,14 @@ func (g *Group) keepWaiting(obstacle string) bool {
 //   - its voters;
 //   - its other members if the voters are even or too few, since a minority of those could have given one its vote;
 //   - those in the settings, unless this log has seen one leave and no disk is empty.
-func (g *Group) witnesses(members roster, heard answers) roster {
+func (r *recovery) witnesses(members roster, heard answers) roster {
 	needed := members.voters()
 	if len(needed)%2 == 0 || members.checkMajority() != nil {
 		needed = members
 	}
 	emptied := slices.ContainsFunc(needed.answering(heard), func(s seat) bool { return heard.of(s).Last == logPosition{} })
-	for _, m := range g.cfg.Members {
-		if left := members.index(m.String()) < 0 && g.store.hasSeenVote(m); !left || emptied {
+	for _, m := range r.cfg.Members {
+		if left := members.index(m.String()) < 0 && r.store.hasSeenVote(m); !left || emptied {
 			needed = needed.with(m)
 		}
 	}
@@ -185,8 +189,8 @@ func (r roster) silent(heard answers) (silent []string) {
 
 // lowerBound ends the wait for an entry that no voter has any more. It was never committed, unless a majority
 // has lost its disks. If there is any sign of that, only the operator may end the wait.
-func (g *Group) lowerBound(heard answers) {
-	members, empty := g.roster(), 0
+func (r *recovery) lowerBound(heard answers) {
+	members, empty := r.surveyor.roster(), 0
 	var best, committed logPosition
 	for _, s := range members.voters() {
 		theirs, _ := heard.from(s.Member)
@@ -195,32 +199,32 @@ func (g *Group) lowerBound(heard answers) {
 			empty++
 		}
 	}
-	if len(g.witnesses(members, heard).silent(heard)) > 0 || empty >= members.majority() || best.before(committed) {
+	if len(r.witnesses(members, heard).silent(heard)) > 0 || empty >= members.majority() || best.before(committed) {
 		return
 	}
-	g.recovery.mu.Lock()
-	defer g.recovery.mu.Unlock()
-	if best.before(g.recovery.position) {
-		g.cfg.Log.Info("no member has the entry that this one waited for", "entry", g.recovery.position.Index, "votes_from_entry", best.Index)
-		g.recovery.position = best
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if best.before(r.position) {
+		r.cfg.Log.Info("no member has the entry that this one waited for", "entry", r.position.Index, "votes_from_entry", best.Index)
+		r.position = best
 	}
 }
 
 // setBound lets the member take part, unless it has stopped. First it moves Raft to the
 // term and uses up its vote there, by asking for that on behalf of nobody.
-func (g *Group) setBound(term uint64, bound logPosition) bool {
-	if _, known := g.recovery.bound(); !known && term > 0 {
-		_ = g.spendVote(term, "nobody") // it may have voted already
+func (r *recovery) setBound(term uint64, bound logPosition) bool {
+	if _, known := r.bound(); !known && term > 0 {
+		_ = r.transport.spendVote(term, "nobody") // it may have voted already
 	}
-	if g.ctx.Err() != nil {
+	if r.ctx.Err() != nil {
 		return false
 	}
-	g.cfg.Log.Info("this member takes part in the group", "term", term, "votes_from_entry", bound.Index)
-	g.recovery.mu.Lock()
-	defer g.recovery.mu.Unlock()
-	g.recovery.known, g.recovery.position = true, bound
-	if bound.before(g.recovery.committed) { // the operator has given that up
-		g.recovery.committed = logPosition{}
+	r.cfg.Log.Info("this member takes part in the group", "term", term, "votes_from_entry", bound.Index)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.known, r.position = true, bound
+	if bound.before(r.committed) { // the operator has given that up
+		r.committed = logPosition{}
 	}
 	return true
 }

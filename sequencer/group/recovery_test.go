@@ -107,7 +107,7 @@ func TestAMemberVotesOnlyAfterTheTermAndTheLogThatItMayHaveForgotten(t *testing.
 	c := newCluster(t, 3)
 	voter, candidate := c.machines[0], c.machines[1]
 	c.start(voter, candidate)
-	voter.group().setBound(7, logPosition{6, 20})
+	voter.group().recovery.setBound(7, logPosition{6, 20})
 	for _, try := range []struct {
 		term uint64
 		log  logPosition
@@ -214,7 +214,7 @@ func TestACandidateDiscardsAVoteThatMayHaveBeenForgottenSince(t *testing.T) {
 	for _, m := range c.machines[:3] {
 		m.cfg.Timeout = time.Hour
 		c.start(m)
-		m.group().setBound(0, logPosition{})
+		m.group().recovery.setBound(0, logPosition{})
 	}
 	ask := func(voter *machine, term uint64) error {
 		id, address := voter.server()
@@ -225,7 +225,7 @@ func TestACandidateDiscardsAVoteThatMayHaveBeenForgottenSince(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.restartOn(first, vfs.NewCrashableMem())
-	first.group().setBound(4, logPosition{})
+	first.group().recovery.setBound(4, logPosition{})
 	c.eventually("it answers", func() bool { return candidate.group().transport.ping(first.Member, 0) == nil })
 	c.refused(ask(second, 5), "may have been forgotten")
 }
@@ -245,7 +245,7 @@ func newScripted(t *testing.T) scripted {
 	c := newCluster(t, 3)
 	c.start(c.machines[0])
 	s := scripted{c, c.machines[0].group(), headerOf(c.machines[1])}
-	s.g.setBound(0, logPosition{})
+	s.g.recovery.setBound(0, logPosition{})
 	s.append(raft.AppendEntriesRequest{Term: 1, Entries: []*raft.Log{
 		{Index: 1, Term: 1, Type: raft.LogNoop}, {Index: 2, Term: 1, Data: s.nextEntry(s.g).Encode()}, {Index: 3, Term: 1, Type: raft.LogNoop},
 	}})

@@ -17,20 +17,20 @@ const termGap = 1000
 
 // release rests on the operator's word that every machine that does not answer stays off.
 // Each of its steps leaves a state from which it can be repeated.
-func (g *Group) release(ctx context.Context) error {
-	members, heard := g.surveyLatest(ctx)
+func (o *operator) release(ctx context.Context) error {
+	members, heard := o.surveyor.surveyLatest(ctx)
 	amended := false
 	if !slices.ContainsFunc(members, func(s seat) bool { return heard.of(s).Leads }) {
-		wanted, err := members.withoutSpare(heard, g.cfg.Members).reseated(heard)
+		wanted, err := members.withoutSpare(heard, o.cfg.Members).reseated(heard)
 		if err == nil {
-			amended, err = g.amend(ctx, wanted, heard)
+			amended, err = o.amend(ctx, wanted, heard)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	if amended {
-		members, heard = g.surveyLatest(ctx)
+		members, heard = o.surveyor.surveyLatest(ctx)
 	}
 	waiting := slices.DeleteFunc(members.answering(heard), func(s seat) bool { return heard.of(s).caughtUp() && !amended })
 	if len(waiting) == 0 {
@@ -38,17 +38,17 @@ func (g *Group) release(ctx context.Context) error {
 	} else if err := members.checkAnswering(heard); err != nil { // one that has missed this survey would not be released
 		return err
 	}
-	_, err := g.askAll(ctx, waiting, request{Op: opTrust})
+	_, err := o.askAll(ctx, waiting, request{Op: opTrust})
 	return err
 }
 
 // askAll returns the members' reports, in their order.
-func (g *Group) askAll(ctx context.Context, members roster, r request) ([]report, error) {
+func (o *operator) askAll(ctx context.Context, members roster, r request) ([]report, error) {
 	reports := make([]report, len(members))
 	var asking errgroup.Group
 	for i, s := range members {
 		asking.Go(func() error {
-			got, err := g.call(ctx, s.Member, r)
+			got, err := o.surveyor.call(ctx, s.Member, r)
 			if reports[i] = got.Report; err != nil {
 				return fmt.Errorf("%s was not released, though others may have been, so repeat the command: %w", s.Member.Address, err)
 			}
@@ -117,7 +117,7 @@ func (r roster) checkAnswering(heard answers) error {
 
 // amend writes a decree if the members that answer could not go on from the best of their logs: because
 // all are empty, because it has another roster than is wanted, or because it ends before one of their journals.
-func (g *Group) amend(ctx context.Context, wanted roster, heard answers) (amended bool, _ error) {
+func (o *operator) amend(ctx context.Context, wanted roster, heard answers) (amended bool, _ error) {
 	present := wanted.answering(heard)
 	var reports []report
 	// The date outranks the terms on a missing member's disk, which those that are present may have forgotten.
@@ -125,7 +125,7 @@ func (g *Group) amend(ctx context.Context, wanted roster, heard answers) (amende
 	for _, s := range present {
 		reports, term = append(reports, heard.of(s)), max(term, heard.of(s).Term)
 	}
-	holder, fromJournal := g.chooseHolder(ctx, present, reports)
+	holder, fromJournal := o.chooseHolder(ctx, present, reports)
 	if reports[holder].Last == (logPosition{}) {
 		if err := present.checkSameList(wanted, heard); err != nil {
 			return false, err
@@ -134,18 +134,18 @@ func (g *Group) amend(ctx context.Context, wanted roster, heard answers) (amende
 		return false, nil
 	}
 	d := decree{Term: term + termGap, Roster: wanted}
-	reports, err := g.askAll(ctx, present, request{Op: opFence, Member: rand.Text(), Decree: d})
+	reports, err := o.askAll(ctx, present, request{Op: opFence, Member: rand.Text(), Decree: d})
 	if err != nil {
 		return false, err
 	}
-	holder, d.FromJournal = g.chooseHolder(ctx, present, reports)
-	_, err = g.askAll(ctx, present[holder:holder+1], request{Op: opDecree, Decree: d})
+	holder, d.FromJournal = o.chooseHolder(ctx, present, reports)
+	_, err = o.askAll(ctx, present[holder:holder+1], request{Op: opDecree, Decree: d})
 	return true, err
 }
 
 // chooseHolder finds the best log, or else the longest journal if that log does not lead to its end.
 // A journal has only committed entries, and is ahead of its log after a transfer that was cut, or after damage.
-func (g *Group) chooseHolder(ctx context.Context, present roster, reports []report) (holder int, fromJournal bool) {
+func (o *operator) chooseHolder(ctx context.Context, present roster, reports []report) (holder int, fromJournal bool) {
 	var longest int
 	for i, r := range reports {
 		if reports[holder].Last.before(r.Last) {
@@ -155,15 +155,15 @@ func (g *Group) chooseHolder(ctx context.Context, present roster, reports []repo
 			longest = i
 		}
 	}
-	if got, _ := g.call(ctx, present[holder].Member, request{Op: opReach, End: reports[longest].end()}); got.FallsShort {
+	if got, _ := o.surveyor.call(ctx, present[holder].Member, request{Op: opReach, End: reports[longest].end()}); got.FallsShort {
 		return longest, true
 	}
 	return holder, false
 }
 
 // trust takes the best log among the voters that answer as the bound.
-func (g *Group) trust(ctx context.Context) error {
-	members, heard := g.surveyLatest(ctx)
+func (o *operator) trust(ctx context.Context) error {
+	members, heard := o.surveyor.surveyLatest(ctx)
 	if err := members.checkAnswering(heard); err != nil {
 		return err
 	}
@@ -175,9 +175,9 @@ func (g *Group) trust(ctx context.Context) error {
 	if bound == (logPosition{}) {
 		return errors.New("every member that it hears has an empty disk")
 	}
-	g.cfg.Log.Warn("the operator has released this member")
-	g.followFormat(members.answering(heard), heard)
-	g.recovery.released.Store(true)
-	g.setBound(term, bound)
-	return g.Err()
+	o.cfg.Log.Warn("the operator has released this member")
+	o.surveyor.followFormat(members.answering(heard), heard)
+	o.recovery.released.Store(true)
+	o.recovery.setBound(term, bound)
+	return o.Err()
 }

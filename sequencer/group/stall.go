@@ -32,8 +32,8 @@ func (w *writeTimer) stalled() bool {
 }
 
 // checkDisk comes before all that a leader sends. Raft would keep its lead while its main loop hangs.
-func (g *Group) checkDisk() error {
-	if g.store.logWriter.stalled() || g.store.stateWriter.stalled() || g.replica.timer.stalled() {
+func (c *core) checkDisk() error {
+	if c.store.logWriter.stalled() || c.store.stateWriter.stalled() || c.replica.timer.stalled() {
 		return fmt.Errorf("a write to its disk has hung for over %s", stallLimit)
 	}
 	return nil

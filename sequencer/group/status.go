@@ -41,7 +41,7 @@ type MemberStatus struct {
 }
 
 func (g *Group) status(heard answers) Status {
-	status, members := Status{Self: g.self.ID(), Format: int(g.links.format.Load())}, g.roster()
+	status, members := Status{Self: g.self.ID(), Format: int(g.links.format.Load())}, g.surveyor.roster()
 	var voting int
 	var leaderTerm uint64
 	var unfit []string

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -107,7 +108,7 @@ func (g *Group) report() report {
 	r.Address, r.Entries, r.Tip = g.self.Address, state.End.Count, state.End.Tip
 	r.Format, r.Knows = int(g.links.format.Load()), g.cfg.knows
 	r.Bound, r.Bounded = g.recovery.bound()
-	r.Term, r.Newest = g.raft.CurrentTerm(), g.heard.Load().newest()
+	r.Term, r.Newest = g.raft.CurrentTerm(), g.surveyor.heard.Load().newest()
 	if state.Tip != nil {
 		r.Height = state.Tip.Height
 	}
@@ -124,43 +125,57 @@ func (g *Group) report() report {
 	return r
 }
 
-// ownRoster is by this member's log, or by its settings while that is empty.
-func (g *Group) ownRoster() roster {
-	if r := rosterOf(g.raft.GetConfiguration().Configuration()); r != nil {
-		return r
-	}
-	return rosterOf(configurationOf(g.cfg.Members))
+// learn takes another member's answer to a survey, which is zero with an error.
+func (g *Group) learn(m Member, got response, err error, askedAt time.Time) {
+	g.bursts.learn(m, got, time.Since(askedAt))
+	g.ranking.note(m, got.trip)
+	g.learner.noteReport(m, got.Report, askedAt)
+	g.fitness.learn(m, answer{got.Report, err}, askedAt)
+}
+
+// surveyor calls the other members, and knows from their reports who belongs to the group.
+type surveyor struct {
+	*core
+	recovery *recovery
+	lag      *lag
+	report   func() report                                    // this member's own
+	handle   func(context.Context, request) (response, error) // a call to itself
+	learn    func(Member, response, error, time.Time)
+
+	heard   atomic.Pointer[answers] // in the last survey
+	callers callers
+	issued  sync.Map // by ID
 }
 
 // roster is by the latest log that this member has heard of, as the leader may have joined while it was away.
 // That may be at second hand, if only members that it does not know yet have that log.
-func (g *Group) roster() roster { return g.latest().Roster }
+func (v *surveyor) roster() roster { return v.latest().Roster }
 
-func (g *Group) latest() hearsay {
-	heard := *g.heard.Load()
+func (v *surveyor) latest() hearsay {
+	heard := *v.heard.Load()
 	newest := heard.newest()
 	for name, got := range heard {
-		if name != g.self.String() && newest.Last.before(got.Newest.Last) {
+		if name != v.self.String() && newest.Last.before(got.Newest.Last) {
 			newest = got.Newest
 		}
 	}
-	if own := g.store.last(); !own.before(newest.Last) {
-		return hearsay{own, g.ownRoster()}
+	if own := v.store.last(); !own.before(newest.Last) {
+		return hearsay{own, v.ownRoster()}
 	}
 	return newest
 }
 
-func (g *Group) isMember(id string) bool { return g.roster().index(id) >= 0 }
+func (v *surveyor) isMember(id string) bool { return v.roster().index(id) >= 0 }
 
 // toAsk are the members, and the machines that may know better who those are.
-func (g *Group) toAsk(members roster) roster {
-	asked, answering := members, members.answering(*g.heard.Load())
-	if bound, known := g.recovery.bound(); !known || g.store.last().before(bound) {
-		for _, m := range g.cfg.Members {
+func (v *surveyor) toAsk(members roster) roster {
+	asked, answering := members, members.answering(*v.heard.Load())
+	if bound, known := v.recovery.bound(); !known || v.store.last().before(bound) {
+		for _, m := range v.cfg.Members {
 			asked = asked.with(m)
 		}
 	}
-	for _, m := range g.callers.recent() {
+	for _, m := range v.callers.recent() {
 		if answering.index(m.ID()) < 0 {
 			asked = asked.with(m)
 		}
@@ -169,25 +184,22 @@ func (g *Group) toAsk(members roster) roster {
 }
 
 // survey asks every member for its report.
-func (g *Group) survey(ctx context.Context) answers {
-	members, all := g.roster(), answers{}
+func (v *surveyor) survey(ctx context.Context) answers {
+	members, all := v.roster(), answers{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for _, s := range g.toAsk(members) {
-		if s.Member.String() == g.self.String() {
+	for _, s := range v.toAsk(members) {
+		if s.Member.String() == v.self.String() {
 			continue
 		}
 		asking.Go(func() {
 			began := time.Now()
-			got, err := g.call(ctx, s.Member, request{Op: opReport})
-			if ctx.Err() == nil && members.index(s.Member.String()) >= 0 && s.Member.ID() != g.self.ID() {
-				g.bursts.learn(s.Member, got, time.Since(began))
-				g.ranking.note(s.Member, got.trip)
-				g.learner.noteReport(s.Member, got.Report, began)
-				g.fitness.learn(s.Member, answer{got.Report, err}, began)
+			got, err := v.call(ctx, s.Member, request{Op: opReport})
+			if ctx.Err() == nil && members.index(s.Member.String()) >= 0 && s.Member.ID() != v.self.ID() {
+				v.learn(s.Member, got, err, began)
 			}
 			if got.Introduction != nil {
-				g.links.keepIntroduction(s.Member, got.Introduction)
+				v.links.keepIntroduction(s.Member, got.Introduction)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -201,28 +213,28 @@ func (g *Group) survey(ctx context.Context) answers {
 			longest = max(longest, theirs.Entries)
 		}
 	}
-	g.lag.note(longest)
-	all[g.self.String()] = answer{report: g.report()}
-	g.heard.Store(&all)
-	g.followFormat(g.roster(), all)
+	v.lag.note(longest)
+	all[v.self.String()] = answer{report: v.report()}
+	v.heard.Store(&all)
+	v.followFormat(v.roster(), all)
 	return all
 }
 
 // surveyLatest asks again if the answers have named other members.
-func (g *Group) surveyLatest(ctx context.Context) (roster, answers) {
-	heard := g.survey(ctx)
-	for _, s := range g.toAsk(g.roster()) {
+func (v *surveyor) surveyLatest(ctx context.Context) (roster, answers) {
+	heard := v.survey(ctx)
+	for _, s := range v.toAsk(v.roster()) {
 		if _, asked := heard[s.Member.String()]; !asked {
-			heard = g.survey(ctx)
+			heard = v.survey(ctx)
 			break
 		}
 	}
-	return g.roster(), heard
+	return v.roster(), heard
 }
 
 // watch surveys the group until the member stops, and acts on what it hears.
 func (g *Group) watch() {
-	for !g.recover(g.survey(g.ctx)) {
+	for !g.recovery.recover(g.surveyor.survey(g.ctx)) {
 		if !g.pause(retryPause) {
 			return
 		}
@@ -235,9 +247,9 @@ func (g *Group) watch() {
 		}
 		lead, _ := g.Lead()
 		g.ranking.endPeriod(lead.Mine, lead.Term)
-		heard := g.survey(g.ctx)
-		g.lowerBound(heard)
-		g.improveLead(heard)
+		heard := g.surveyor.survey(g.ctx)
+		g.recovery.lowerBound(heard)
+		g.succession.improveLead(heard)
 		for _, s := range g.ownRoster() {
 			id := s.Member.ID()
 			theirs, ok := heard.from(s.Member)
@@ -251,7 +263,7 @@ func (g *Group) watch() {
 			case g.raft.State() == raft.Leader:
 				primed[id] = false // Raft closes the connection when it steps down
 				if !s.Voter && g.isLevel(theirs) {
-					g.promote(s.Member)
+					g.operator.promote(s.Member)
 				}
 			case time.Since(g.raft.LastContact()) < g.cfg.Timeout: // or an election may need the connections
 				padding := 0
@@ -262,8 +274,4 @@ func (g *Group) watch() {
 			}
 		}
 	}
-}
-
-func (g *Group) isLevel(theirs report) bool {
-	return theirs.caughtUp() && theirs.Last.Index+closeBehind >= g.store.last().Index
 }

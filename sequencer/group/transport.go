@@ -45,15 +45,15 @@ type transport struct {
 	importing              sync.Mutex // is held by a transfer of the journal, except while it reads
 }
 
-func newTransport(g *Group, log hclog.Logger) *transport {
+func (t *transport) open(log hclog.Logger) {
+	g := t.group
 	with := func(timeout time.Duration) *raft.NetworkTransport {
 		return raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
 			Stream: g.links.raft, Logger: log, Timeout: timeout, MaxPool: 1, MaxRPCsInFlight: pipelineDepth,
 		})
 	}
 	prompt := voteTimeouts * g.cfg.Timeout
-	return &transport{NetworkTransport: with(bulkTimeout), urgent: with(prompt), votes: with(max(prompt, voteTimeout)),
-		group: g, admitted: make(chan raft.RPC, 1)}
+	t.NetworkTransport, t.urgent, t.votes = with(bulkTimeout), with(prompt), with(max(prompt, voteTimeout))
 }
 
 func (t *transport) Consumer() <-chan raft.RPC     { return t.admitted }
@@ -92,23 +92,23 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 	if !known {
 		return errNotVoting
 	}
-	if id := string(rpc.Command.(raft.WithRPCHeader).GetRPCHeader().ID); !g.isMember(id) {
+	if id := string(rpc.Command.(raft.WithRPCHeader).GetRPCHeader().ID); !g.surveyor.isMember(id) {
 		return errors.New("the sender is no longer a member")
-	} else if g.isTooOld(id) {
+	} else if g.surveyor.isTooOld(id) {
 		return errTooOld
 	}
 	standing := bound // the log of a candidate
 	switch m := rpc.Command.(type) {
 	case *raft.RequestPreVoteRequest:
 		standing = logPosition{m.LastLogTerm, m.LastLogIndex}
-		if err := g.considerPreVote(candidate{standing, string(m.ID)}); err != nil {
+		if err := g.election.considerPreVote(candidate{standing, string(m.ID)}); err != nil {
 			return err
 		}
-		m.ID = g.asKnownVoter(m.RPCHeader)
+		m.ID = g.surveyor.asKnownVoter(m.RPCHeader)
 	case *raft.RequestVoteRequest:
-		g.noteElection(m, false)
+		g.election.noteElection(m, false)
 		g.recovery.askedIn.Store(string(m.ID), m.Term)
-		standing, m.ID = logPosition{m.LastLogTerm, m.LastLogIndex}, g.asKnownVoter(m.RPCHeader)
+		standing, m.ID = logPosition{m.LastLogTerm, m.LastLogIndex}, g.surveyor.asKnownVoter(m.RPCHeader)
 	case *raft.TimeoutNowRequest:
 		if _, leader := g.raft.LeaderWithID(); string(leader) != string(m.ID) { // it has stood already, and may have won
 			rpc.Respond(&raft.TimeoutNowResponse{}, nil)
@@ -167,9 +167,9 @@ func (t *transport) admit(rpc raft.RPC) (err error) {
 
 // asKnownVoter lends a voter's ID to a candidate that got its vote after this member's log ends. Raft would
 // refuse it, though it may be the only one that can win. Raft records a vote by the address, which stays.
-func (g *Group) asKnownVoter(candidate raft.RPCHeader) []byte {
-	known := g.ownRoster().voters()
-	if known.index(string(candidate.ID)) < 0 && g.roster().voters().index(string(candidate.Addr)) >= 0 {
+func (v *surveyor) asKnownVoter(candidate raft.RPCHeader) []byte {
+	known := v.ownRoster().voters()
+	if known.index(string(candidate.ID)) < 0 && v.roster().voters().index(string(candidate.Addr)) >= 0 {
 		return []byte(known[0].Member.ID())
 	}
 	return candidate.ID
@@ -273,14 +273,14 @@ func (p pipeline) AppendEntries(m *raft.AppendEntriesRequest, reply *raft.Append
 	if err := p.group.checkDisk(); err != nil {
 		return nil, err
 	}
-	p.group.tellHeir(p.to, m)
+	p.group.succession.tellHeir(p.to, m)
 	return p.AppendPipeline.AppendEntries(p.group.bursts.abridge(p.to, m), reply)
 }
 
 func (t *transport) insist(to raft.ServerAddress, term uint64, try func() error) error {
 	for g := t.group; ; {
 		err := try()
-		if err == nil || !g.pause(retryPause) || g.raft.State() != raft.Leader || g.raft.CurrentTerm() != term || g.roster().index(string(to)) < 0 {
+		if err == nil || !g.pause(retryPause) || g.raft.State() != raft.Leader || g.raft.CurrentTerm() != term || g.surveyor.roster().index(string(to)) < 0 {
 			return err
 		}
 	}
@@ -293,12 +293,12 @@ func (t *transport) RequestPreVote(id raft.ServerID, to raft.ServerAddress, m *r
 	}
 	// A winner's first heartbeat has no time for a handshake.
 	go t.urgent.AppendEntries(id, to, t.newPing(), new(raft.AppendEntriesResponse))
-	granted := t.group.timeVote()
+	granted := t.group.election.timeVote()
 	if err := t.votes.RequestPreVote(id, to, m, reply); err != nil || !reply.Granted {
 		return err
 	}
 	granted()
-	return t.group.rank(own)
+	return t.group.election.rank(own)
 }
 
 // RequestVote counts a vote beside others only if none of their voters has restarted since.
@@ -307,9 +307,9 @@ func (t *transport) RequestVote(id raft.ServerID, to raft.ServerAddress, m *raft
 	if !g.recovery.allows(logPosition{m.LastLogTerm, m.LastLogIndex}) {
 		return errNotVoting
 	}
-	g.noteElection(m, true)
-	g.retime(func(c *raft.ReloadableConfig) { c.HeartbeatTimeout = g.cfg.Timeout }) // or its first heartbeat would come after its lease
-	granted := g.timeVote()
+	g.election.noteElection(m, true)
+	g.election.retime(func(c *raft.ReloadableConfig) { c.HeartbeatTimeout = g.cfg.Timeout }) // or its first heartbeat would come after its lease
+	granted := g.election.timeVote()
 	if err := t.votes.RequestVote(id, to, m, reply); err != nil || !reply.Granted {
 		return err
 	}
@@ -348,7 +348,7 @@ func (t *transport) InstallSnapshot(id raft.ServerID, to raft.ServerAddress, m *
 	}
 	var theirs response
 	if err := t.insist(to, m.Term, func() (err error) {
-		if theirs, err = g.call(g.ctx, member, request{Op: opReport}); err == nil && !theirs.Report.Bounded {
+		if theirs, err = g.surveyor.call(g.ctx, member, request{Op: opReport}); err == nil && !theirs.Report.Bounded {
 			return errNotVoting
 		}
 		return err
