@@ -7,13 +7,19 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// learner lets a standby of three commit an entry as soon as it has saved it, half a round trip before the leader can.
+// farReach is that of a leader whose headers would come after their segments. Under a nearer one, a standby's node
+// that had each block before its chunks added to the lag of the others.
+const farReach = 50 * time.Millisecond
+
+// learner lets a standby of three commit an entry as soon as it has saved it, half a round trip before a far leader can.
 // Raft sends only what the leader has saved, so an entry of the leader's own term is then on a majority.
 //
 // But the leader may have come back on an old disk while its message was on its way. It would have learnt nothing of the entry
 // from this member, and could elect the third. A member that starts calls every other before it votes. So after the save, the
 // leader must be known to have led that term since its last such call. Any later one hears of the entry. See journal/standbys-release.md.
 type learner struct {
+	leastReach time.Duration
+
 	mu      sync.Mutex
 	members map[string]lastRun // by ID
 }
@@ -41,7 +47,7 @@ func (l *learner) noteStarting(caller Member) {
 
 func (l *learner) noteReport(of Member, theirs report, askedAt time.Time) {
 	l.edit(of.ID(), func(run *lastRun) {
-		if theirs.Leads && askedAt.After(run.askedAt) {
+		if theirs.Leads && theirs.Reach >= l.leastReach && askedAt.After(run.askedAt) {
 			run.askedAt, run.term = askedAt, theirs.Term
 		}
 	})
