@@ -80,19 +80,18 @@ func (b *bursts) learn(m Member, got response, took time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	r := b.receivers[m.ID()]
+	if r != nil && r.key != theirs.BurstKey { // its rate stays, or one late answer would leave its blocks to TCP until probes had passed again
+		r.key, r.ahead, r.kept = theirs.BurstKey, nil, nil
+	}
 	if b.socket == nil || theirs.BurstKey == [32]byte{} {
-		if r != nil { // its rate stays, or one late answer would leave its blocks to TCP until probes had passed again
-			r.key = theirs.BurstKey
-		}
 		return
 	}
 	if at := netip.AddrPortFrom(got.from.Addr().Unmap(), got.from.Port()); r == nil || r.at != at {
-		r = &receiver{at: at, distance: took}
+		r = &receiver{at: at, key: theirs.BurstKey, distance: took}
 		b.receivers[m.ID()] = r
 	}
-	r.member, r.key = m, theirs.BurstKey
 	r.kept = slices.DeleteFunc(r.kept, func(k *burst) bool { return !k.sentAt.IsZero() && time.Since(k.sentAt) > repairTime })
-	r.distance, r.level = min(r.distance, took), b.group.isLevel(theirs)
+	r.member, r.distance, r.level = m, min(r.distance, took), b.group.isLevel(theirs)
 }
 
 // haveFailed reports whether blocks would go to a member by TCP, other than for want of a first probe.

@@ -113,9 +113,9 @@ func (h *succession) passLeadTo(ctx context.Context, heir Member, building bool)
 // catch up, so while blocks are being built it first gets some time to come within one entry.
 func (h *succession) awaitHeir(ctx context.Context, heir Member, building bool) (report, error) {
 	for began := time.Now(); ; {
-		last := h.store.last()
+		committed := h.raft.CommitIndex() // later entries may be held up by this member itself
 		got, err := h.surveyor.call(ctx, heir, request{Op: opReport})
-		lacks := last.Index - min(got.Report.Last.Index, last.Index)
+		lacks := committed - min(got.Report.Last.Index, committed)
 		switch {
 		case err != nil:
 			return report{}, err
