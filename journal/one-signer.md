@@ -29,3 +29,16 @@ What is left is in `alone.go`, and follows from its caller, which need not call 
 - A committed `Unwind` seemed the better rule for both. The outside check then saw a lone signer open below a confirmed block. Its caller may have died before it went back itself, and has no `Lead` to tell it.
 - A member refuses a node that names no neighbours. A lone signer must not, since its node may be upgraded after it.
 - The file that marks an unclean stop seemed to replace taking the last entry out of the state at `Open`. But older releases wrote no such file for a lone signer, and that unwinding is also what finds a migrated state's lost history.
+
+## What could not be deleted
+
+The package has about 2,400 lines more than at `28fb20fa`, most of them for the rules record, settling and overruling. Each of these was looked at again, and stays.
+
+| | Why |
+|---|---|
+| `alone.go`, 290 lines | The five rows above are documented behaviour of `28fb20fa` |
+| The comparison of the members' genesis files, about 200 | A chain with no rules keys has no other way to rotate. Without it at least eight tests fail, among them those of [B1350](bugs/B1350-unheard-members-count-as-agreeing.md) |
+| The walk down a node's headers in `ruledout.go`, 15 | An engine without `BlockAt` is otherwise left on a branch that finality has ruled out, and two tests fail |
+| What names programs older than `28fb20fa`, about 25 | It only refuses them, or opens what they stored |
+
+`Group` had 98 methods, and now has 25. Elections, the lead, handovers, surveys, recovery and the operator's commands each have a type, which is given the parts that it uses.

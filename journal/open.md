@@ -211,7 +211,7 @@ The rest of this page lists limits and missed goals of speed. A model read each 
 - The PROXY protocol is not spoken, so callers behind a balancer of TCP that hides their addresses share one. See [fleet.md](fleet.md).
 - By default any caller can keep a scan going until 1 GiB of disk is left, which keeps 75 GB of history a day at full blocks. `--scan-time` limits that, but also for a signer's copy and `snapshot save`.
 - A sequencer copies its first state, and `snapshot save` a running node's, one chunk at a time, which is slower than a node loads a file. On four shared cores a save [adds a little lag](../results/moving.md), where none was wanted.
-- A far leader adds [more lag](../docs/signers.md#what-it-costs) than its target, since its header needs a round trip and then a flight. On links of 400 Mbit/s or less that lose packets in runs, a failover can take over 1 s while the last victim still catches up. See [nearest-leader.md](nearest-leader.md), and [commits on real machines](many-machines.md#what-is-left).
+- A group adds [more lag](standbys-release.md#what-it-gains) than its targets under a near leader in small networks, and under a far leader of five. On links of 400 Mbit/s or less that lose packets in runs, a failover can take over 1 s while the last victim still catches up. See [nearest-leader.md](nearest-leader.md), and [commits on real machines](many-machines.md#what-is-left).
 
 ## The libp2p host
 
