@@ -26,7 +26,7 @@ The third pair and the second "after" lost about 30 s of CPU to the machine's ho
 | Thread switches a block | 568, 558, 578 | 527, 537, 547 |
 | Median lag, ms | 151, 136, 139 | 151, 158, 143 |
 
-So a fifth of the switches are gone on the brief's chain. The CPU is within the spread, though there the node sent nearly twice as much; a copy costs about 8 ms.
+So a fifth of the switches are gone on the brief's chain. The CPU is within the spread, though there the node sent nearly twice as much; by a profile, a copy costs 4 to 5 ms.
 
 The lag was a little higher in these runs, and most where the node sent least, as one does that is far down the tree. So four more pairs ran with a block every 300 ms at 1 Gbit/s, eight neighbours and the node on three cores of a busy machine, where routes vary less.
 The median lag was 113, 118, 110 and 112 ms before, and 112, 114, 118 and 113 after. The CPU was 88, 92, 84 and 74 ms before, and 80, 75, 76 and 81 after.
@@ -63,7 +63,7 @@ The reader wakes about 370 times a block:
 No line is a quarter of them, and ticks twice as long showed no gain. The work itself is flat: no function of ours has 1.2 ms of its own, and each wake-up presumably finds its caches cold. At the peak the same block takes 31 ms outside the state.
 QUIC has about 10 ms, and over half of the threads that goroutines wake. Its messages were pings, which young connections send often, and a certificate for each block, which is more than a real chain has. Moving those to datagrams would change the protocol.
 
-The simulator's costs stay as they are. Its 8 µs for a datagram is still about right for a busy node: at the peak, packets took 11.5 ms for about 1,700.
+The simulator's costs stay as they are. Its 8 µs for a datagram is still about right for a busy node: at the peak, packets took 11.5 ms for about 1,500.
 
 ## A query that waits for the disk makes the process deaf
 
