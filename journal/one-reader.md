@@ -1,7 +1,7 @@
 # One reader for the sockets and the timers
 
 **Decision.** One goroutine reads both UDP sockets and fires the policies' timers (`udp.Reader`), and a batch of datagrams shares two turns, where each had its own.
-QUIC's packets reach quic-go through a queue. **The limits on CPU are still missed.**
+QUIC's packets reach quic-go through a queue. While that is full their socket is left unread, so a flood at the listening port holds up neither the other socket nor the timers. **The limits on CPU are still missed.**
 
 ## The problem
 

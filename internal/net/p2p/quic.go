@@ -123,13 +123,13 @@ func (q *quicPorts) open(cfg Config, reader *udp.Reader) error {
 		return err
 	}
 	q.listening = q.newPort(socket, resetKey(cfg, "listening"), anyone)
-	reader.Add(socket, q.sorter(q.listening))
+	reader.Add(socket, q.sorter(q.listening), q.listening.inbox.full)
 	socket, err = openDialSocket(cfg)
 	if err != nil {
 		return err
 	}
 	q.dialling = q.newPort(socket, resetKey(cfg, "dialling"), q.partners.expectsSource)
-	reader.Add(socket, q.sorter(q.dialling))
+	reader.Add(socket, q.sorter(q.dialling), q.dialling.inbox.full)
 	return nil
 }
 

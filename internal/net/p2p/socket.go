@@ -24,6 +24,9 @@ import (
 // So the reader steps aside, and the backlog waits in the socket's larger buffer.
 const yieldPackets = 32
 
+// inboxPackets are two ticks of a gigabit.
+const inboxPackets = 256
+
 // inbox is a socket as quic-go sees it. It has no deadlines, and its reads fail once end has been called.
 type inbox struct {
 	net.PacketConn
@@ -44,8 +47,10 @@ var quicPackets = sync.Pool{New: func() any { return new(quicPacket) }}
 
 func newInbox(socket net.PacketConn) *inbox {
 	closed := make(chan struct{})
-	return &inbox{PacketConn: socket, packets: make(chan *quicPacket, 2*yieldPackets), closed: closed, end: sync.OnceFunc(func() { close(closed) })}
+	return &inbox{PacketConn: socket, packets: make(chan *quicPacket, inboxPackets), closed: closed, end: sync.OnceFunc(func() { close(closed) })}
 }
+
+func (in *inbox) full() bool { return len(in.packets) > inboxPackets-udp.BatchPackets }
 
 // put copies a packet, and waits for room.
 func (in *inbox) put(m *ipv4.Message) {

@@ -15,7 +15,8 @@ import (
 const (
 	// PacketBytes and OOBBytes are the most that is read of a packet, and of what the kernel says about it.
 	PacketBytes, OOBBytes = 1472, 128
-	batchPackets          = 32
+	// BatchPackets is the most that are taken at once.
+	BatchPackets = 32
 )
 
 // Reader reads sockets and keeps a timer, all on one goroutine. If each had its own, those that are
@@ -34,6 +35,7 @@ type Reader struct {
 type input struct {
 	Socket
 	take func([]ipv4.Message)
+	full func() bool
 }
 
 // NewReader makes one with no sockets.
@@ -43,13 +45,14 @@ func NewReader() (*Reader, error) {
 }
 
 // Add has a socket's packets given to take, which must not keep them. Nothing else may read it. It is for use before Run.
-func (r *Reader) Add(s Socket, take func([]ipv4.Message)) {
+// While full says that take would have to wait, they stay in the socket, and hold up neither the others nor the timer.
+func (r *Reader) Add(s Socket, take func([]ipv4.Message), full func() bool) {
 	if runtime.GOOS != "linux" { // where an alarm cannot watch a socket
 		go ReadAlone(s, take)
 		return
 	}
 	raw, _ := s.SyscallConn() // which only returns a field
-	r.sockets, r.watched = append(r.sockets, input{s, take}), append(r.watched, raw)
+	r.sockets, r.watched = append(r.sockets, input{s, take, full}), append(r.watched, raw)
 }
 
 // ReadAlone gives any socket's packets to take, until it is closed.
@@ -71,7 +74,7 @@ func ReadAlone(s net.PacketConn, take func([]ipv4.Message)) {
 }
 
 func newBatch() []ipv4.Message {
-	batch := make([]ipv4.Message, batchPackets)
+	batch := make([]ipv4.Message, BatchPackets)
 	for i := range batch {
 		batch[i] = ipv4.Message{Buffers: [][]byte{make([]byte, PacketBytes)}, OOB: make([]byte, OOBBytes)}
 	}
@@ -96,8 +99,11 @@ func (r *Reader) Run(timer func()) {
 		r.mu.Lock()
 		r.awake = true
 		r.mu.Unlock()
+		unread := false
 		for _, s := range r.sockets {
-			if n, _ := s.Poll(batch); n > 0 { // a failure is a loss
+			if s.full() {
+				unread = true
+			} else if n, _ := s.Poll(batch); n > 0 { // a failure is a loss
 				r.received(alarm.Now(), n)
 				s.take(batch[:n])
 				again = again || n == len(batch)
@@ -106,7 +112,7 @@ func (r *Reader) Run(timer func()) {
 		if r.takeTimer() {
 			timer()
 		}
-		return again || !r.sleep()
+		return again || !r.sleep(unread)
 	}
 	for r.alarm.Await(round) == nil {
 	}
@@ -122,7 +128,7 @@ func (r *Reader) takeTimer() (due bool) {
 }
 
 // sleep arranges the next wake-up, unless the timer is due already.
-func (r *Reader) sleep() bool {
+func (r *Reader) sleep(unread bool) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := alarm.Now()
@@ -130,6 +136,9 @@ func (r *Reader) sleep() bool {
 		return false
 	}
 	r.awake, r.pause = false, r.pauseUntil(now)
+	if unread {
+		r.pause = alarm.OnTick(now + 1)
+	}
 	_ = r.alarm.Watch(r.pause == alarm.Never, r.watched...) // it fails for a socket that has been closed
 	r.alarm.Set(min(r.timer, r.pause))
 	return true

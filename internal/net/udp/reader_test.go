@@ -2,6 +2,7 @@ package udp
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,8 +18,12 @@ func startReader(t *testing.T, take func([]ipv4.Message), timer func(*Reader), s
 		t.Fatal(err)
 	}
 	for _, s := range sockets {
-		r.Add(s, take)
+		r.Add(s, take, func() bool { return false })
 	}
+	return runReader(t, r, timer)
+}
+
+func runReader(t *testing.T, r *Reader, timer func(*Reader)) *Reader {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
@@ -34,7 +39,7 @@ func startReader(t *testing.T, take func([]ipv4.Message), timer func(*Reader), s
 // A packet that came between a look at its socket and the wait would be left there, and this would hang.
 func TestOneReaderTakesEveryPacketOfTwoSockets(t *testing.T) {
 	from, to := testUDP(t, "127.0.0.1"), []Socket{testUDP(t, "127.0.0.1"), testUDP(t, "127.0.0.1")}
-	read := make(chan uint32, 4*batchPackets)
+	read := make(chan uint32, 4*BatchPackets)
 	startReader(t, func(batch []ipv4.Message) {
 		for _, m := range batch {
 			if m.Addr.String() != from.LocalAddr().String() {
@@ -49,7 +54,7 @@ func TestOneReaderTakesEveryPacketOfTwoSockets(t *testing.T) {
 			to = to[1:]
 		}
 		unread := map[uint32]bool{}
-		for i := range uint32(1 + round%(3*batchPackets)) {
+		for i := range uint32(1 + round%(3*BatchPackets)) {
 			unread[i] = true
 			if _, err := from.WriteTo(binary.BigEndian.AppendUint32(nil, i), to[int(i)/(1+round%50)%len(to)].LocalAddr()); err != nil {
 				t.Fatal(err)
@@ -76,7 +81,7 @@ func TestNeitherPacketsNorTheTimerShutOutTheOther(t *testing.T) {
 		}
 	}
 	send := func() { _, _ = s.WriteTo([]byte{1}, s.LocalAddr()) }
-	for range batchPackets {
+	for range BatchPackets {
 		send()
 	}
 	// Each packet is replaced, and the timer is due again at once.
@@ -107,4 +112,30 @@ func TestTheTimerFiresOnceAndNotEarly(t *testing.T) {
 			t.Fatalf("it fired %v early", due-at)
 		}
 	}
+}
+
+func TestASocketWhoseTakerIsFullWaitsAndHoldsUpNothing(t *testing.T) {
+	r, err := NewReader()
+	if err != nil {
+		t.Fatal(err)
+	}
+	flooded, other := testUDP(t, "127.0.0.1"), testUDP(t, "127.0.0.1")
+	var full atomic.Bool
+	full.Store(true)
+	events := make(chan string, 3)
+	r.Add(flooded, func([]ipv4.Message) { events <- "flooded" }, full.Load)
+	r.Add(other, func([]ipv4.Message) { events <- "other" }, func() bool { return false })
+	runReader(t, r, func(*Reader) { events <- "timer" })
+	expect := func(want string) {
+		if got := <-events; got != want {
+			t.Fatalf("%s came before %s", got, want)
+		}
+	}
+	_, _ = other.WriteTo([]byte{1}, flooded.LocalAddr())
+	_, _ = flooded.WriteTo([]byte{1}, other.LocalAddr())
+	expect("other")
+	r.SetTimer(0)
+	expect("timer")
+	full.Store(false) // which wakes nobody
+	expect("flooded")
 }

@@ -105,7 +105,7 @@ func TestARunOfPacketsIsReadOneByOneIntoAnyBatch(t *testing.T) {
 			from.Offer(sent, each, to.LocalAddr().(*net.UDPAddr))
 		}
 		want := slices.Repeat(slices.Collect(slices.Chunk(sent, each)), 1+round%10)
-		for batch := newBatch()[:1+round%batchPackets]; len(want) > 0; {
+		for batch := newBatch()[:1+round%BatchPackets]; len(want) > 0; {
 			n, err := to.ReadBatch(batch, 0)
 			if err != nil {
 				t.Fatal(err)
