@@ -389,6 +389,14 @@ func TestTheLongestBatchIsAnsweredThoughTheWitnessTakesAPlace(t *testing.T) {
 	}
 }
 
+func TestACallThatIsNestedToTheLimitIsNotTakenForAClientThatIsDown(t *testing.T) {
+	for depth := 9995; depth < 10_000; depth++ {
+		if reply, err := newProxyRig(t).byHTTP(t, callOf("eth_chainId", strings.Repeat("[", depth)+strings.Repeat("]", depth))); !strings.Contains(reply, "-32602") && !strings.Contains(reply, "-32700") {
+			t.Errorf("at a depth of %d: %s, %v", depth, reply, err)
+		}
+	}
+}
+
 func TestRepliesAreCutApartWhereverTheirPartsEnd(t *testing.T) {
 	objects := []string{`{"a":"\\"}`, `{"b":{"\"}":[{}]}}`, `{}`}
 	for size := 1; size < 9; size++ {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	jsonv2 "github.com/go-json-experiment/json"
 
 	"github.com/tessel-network/tessel/api"
 )
@@ -77,6 +78,10 @@ func (p *Proxy) newWitness(ctx context.Context) (*call, error) {
 
 // post sends a batch, and reads its first reply.
 func (p *Proxy) post(ctx context.Context, batch []call, first any) (*replies, error) {
+	text, err := jsonv2.Marshal(batch, asGeth)
+	if err != nil { // a call can be nested too deeply to go into a batch
+		return nil, api.ErrParse
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer time.AfterFunc(slowAfter, func() {
 		if p.refusal() != nil {
@@ -84,7 +89,7 @@ func (p *Proxy) post(ctx context.Context, batch []call, first any) (*replies, er
 		}
 	}).Stop()
 	var response *http.Response
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.cfg.HTTP, bytes.NewReader(message{calls: batch, batch: true}.encode()))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.cfg.HTTP, bytes.NewReader(text))
 	if err == nil {
 		request.Header.Set("Content-Type", "application/json")
 		response, err = p.http.Do(request)
