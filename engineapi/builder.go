@@ -59,6 +59,7 @@ type builder struct {
 	moving    sync.RWMutex        // is held while the client goes back, so that no transaction enters its pool unsaved
 	reached   atomic.Uint64       // one more than the head's height, or zero while the client has to be found
 	nodeFinal atomic.Pointer[ref] // for any goroutine to set
+	poolsLost atomic.Uint64       // counts the client's starts
 }
 
 func (b *builder) setHead(head chain.Ref, at ref) {
@@ -96,6 +97,7 @@ func (b *builder) notePool(ctx context.Context) error {
 	}
 	b.reached.Store(0)
 	b.requeue.poolWasLost()
+	b.poolsLost.Add(1)
 	var offered map[string]string
 	if err := b.public.call(ctx, &offered, "rpc_modules"); err != nil {
 		return err

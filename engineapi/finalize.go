@@ -3,6 +3,7 @@ package engineapi
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -27,6 +28,7 @@ var errOtherRequests = errors.New("its execution requests are not those that its
 
 // Finalizer certifies what an execution client that derives from the parent chain calls finalized. Set its fields, and call Run.
 type Finalizer struct {
+	Genesis *chain.Genesis
 	Source  *rpc.Client
 	Node    *client.Client // of a --submit port
 	Watcher seal.Watcher
@@ -77,6 +79,8 @@ func (f *Finalizer) step(ctx context.Context) error {
 		return fmt.Errorf("asking the node for its status: %w", err)
 	} else if f.certified.Store(node.Certified.Height); !isProved(node) { // it may be on a branch that the signers have left
 		return fmt.Errorf("the node has not caught up: %s", node.Reason)
+	} else if node.Rules == 0 && !ed25519.PublicKey(f.Genesis.FinalityKey).Equal(f.Watcher.Key.Public()) { // Certify checks only a record's
+		return fmt.Errorf("the watcher lacks the finality key %#x", []byte(f.Genesis.FinalityKey))
 	} else if settled.number == 0 {
 		return nil
 	}

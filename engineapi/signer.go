@@ -86,6 +86,7 @@ type Signer struct {
 	leading   atomic.Bool // and in step, at the last look
 	failure   atomic.Pointer[error]
 	nodeFinal atomic.Uint64
+	refilled  atomic.Uint64 // the builder's poolsLost, when the pool was last refilled
 	warnedAt  time.Time
 }
 
@@ -171,12 +172,15 @@ func (s *Signer) Run(ctx context.Context) error {
 	if s.member != nil {
 		watching.Go(func() { s.members.watch(ctx, s.member) })
 	}
+	if s.member != nil && s.builder != nil {
+		watching.Go(func() { s.refillPool(ctx) })
+	}
 	for ; ctx.Err() == nil; sleep(ctx, checkPeriod) {
 		if err := s.open(ctx); err == nil {
 			if err = s.sequence(ctx); ctx.Err() == nil && s.member != nil {
-				return errors.Join(err, s.sequencer.Close())
+				return errors.Join(err, s.close(ctx))
 			}
-			s.note(ctx, errors.Join(err, s.sequencer.Close())) // opening it again mends all that a lone signer can meet, or says why not
+			s.note(ctx, errors.Join(err, s.close(ctx))) // opening it again mends all that a lone signer can meet, or says why not
 		} else if _, unreached := errors.AsType[net.Error](err); unreached || errors.Is(err, sequencer.ErrNodeBehind) || ctx.Err() != nil {
 			s.note(ctx, err)
 		} else {
@@ -206,6 +210,16 @@ func (s *Signer) open(ctx context.Context) (err error) {
 	return err
 }
 
+// close spares the others the wait for this member's silence.
+func (s *Signer) close(ctx context.Context) error {
+	if s.member != nil && s.isElected() {
+		passing, cancel := context.WithTimeout(context.WithoutCancel(ctx), promptTimeout)
+		defer cancel()
+		_ = s.sequencer.PassLead(passing) // or else they elect a leader, a little later
+	}
+	return s.sequencer.Close()
+}
+
 // sequence returns when Lead fails. A standby stays in that.
 func (s *Signer) sequence(ctx context.Context) error {
 	defer s.leading.Store(false)
@@ -233,9 +247,6 @@ func (s *Signer) sequence(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}
-	passing, cancel := context.WithTimeout(context.WithoutCancel(ctx), promptTimeout)
-	defer cancel()
-	_ = s.sequencer.PassLead(passing) // or else the others elect a leader, a little later
 	return nil
 }
 
@@ -292,6 +303,19 @@ func (s *Signer) seal(ctx context.Context, block *sequencer.Block, items body) e
 		s.cfg.Log.Debug("signed a block", "block", sealed.Header.Ref(), "bytes", len(items[0]))
 	}
 	return err
+}
+
+// refillPool gives a standby's client what it has lost in a restart, or else restarting all in turn would lose what waits.
+func (s *Signer) refillPool(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, leadPeriod) {
+		if lost := s.builder.poolsLost.Load(); lost != s.refilled.Load() && s.isNearTip() {
+			asking, cancel := context.WithTimeout(ctx, promptTimeout)
+			if s.builder.requeue.Gather(asking) == nil {
+				s.refilled.Store(lost)
+			}
+			cancel()
+		}
+	}
 }
 
 // watchFinality is apart from the signing, which must not wait for it.

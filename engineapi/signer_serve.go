@@ -61,9 +61,13 @@ func (s *Signer) serveOn(listener net.Listener, handler http.Handler) {
 	go server.Serve(listener)
 }
 
-func (s *Signer) takeCopy(w http.ResponseWriter, r *http.Request) {
+func (s *Signer) isNearTip() bool {
 	reached, tip := s.builder.reached.Load(), s.member.Journal().State().Base
-	if reached == 0 || (tip != nil && tip.Height >= reached+copyLag) || !s.builder.moving.TryRLock() {
+	return reached != 0 && (tip == nil || tip.Height < reached+copyLag)
+}
+
+func (s *Signer) takeCopy(w http.ResponseWriter, r *http.Request) {
+	if !s.isNearTip() || !s.builder.moving.TryRLock() {
 		http.Error(w, "its execution client is not at the head", http.StatusServiceUnavailable)
 		return
 	}
@@ -106,6 +110,8 @@ func (s *Signer) Ready() error {
 			return errors.New(reason)
 		} else if s.members.status.Load().Leader == "" {
 			return errors.New("the group has no leader")
+		} else if s.builder != nil && (!s.isNearTip() || s.refilled.Load() != s.builder.poolsLost.Load()) {
+			return errors.New("the execution client is not at the head, or has yet to get the other members' transactions")
 		} else if !lead.Mine {
 			return nil
 		}

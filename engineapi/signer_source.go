@@ -16,21 +16,24 @@ import (
 // sourcePeriod is how often a source is asked for its next block.
 const sourcePeriod = 20 * time.Millisecond
 
-// copied remembers what one Tessel block carries.
+// copied remembers what one Tessel block carries, which is mostly the head.
 type copied struct {
 	carrier chain.Ref
 	ref
+	finalityAt time.Time // when the source was last asked for its final block
 }
 
-// copyStep signs the source's next block, if it has one. It unwinds only for a longer branch, so a source that is merely behind takes no block back.
+// copyStep signs the source's next block, if it has one. It unwinds only for a longer branch or a final block, so a source that is merely behind takes no block back.
 func (s *Signer) copyStep(ctx context.Context) (time.Duration, error) {
 	source, head := Engine{rpc: s.cfg.Source}, s.sequencer.Head()
 	number := s.numberAt(head.Height + 1)
 	asking, cancel := context.WithTimeout(ctx, promptTimeout)
 	defer cancel()
 	var latest hexutil.Uint64
-	if err := source.call(asking, &latest, "eth_blockNumber"); err != nil || uint64(latest) < number {
-		return sourcePeriod, err
+	if err := source.call(asking, &latest, "eth_blockNumber"); err != nil {
+		return 0, err
+	} else if uint64(latest) < number {
+		return sourcePeriod, s.followFinality(ctx, source)
 	}
 	var encoded hexutil.Bytes
 	if err := source.call(asking, &encoded, "debug_getRawBlock", hexutil.Uint64(number)); err != nil {
@@ -56,8 +59,25 @@ func (s *Signer) copyStep(ctx context.Context) (time.Duration, error) {
 	if err := s.seal(ctx, s.sequencer.Begin(ctx, time.Now()), items); err != nil {
 		return 0, err
 	}
-	s.copied = copied{s.sequencer.Head().Ref(), next.ref}
+	s.copied.carrier, s.copied.ref = s.sequencer.Head().Ref(), next.ref
 	return 0, nil
+}
+
+// followFinality leaves a branch that the source has ruled out, however long that is.
+func (s *Signer) followFinality(ctx context.Context, source Engine) error {
+	if time.Since(s.copied.finalityAt) < checkPeriod {
+		return nil
+	}
+	s.copied.finalityAt = time.Now()
+	final, err := source.blockIfAny(ctx, rpc.FinalizedBlockNumber)
+	if err != nil || final.number <= s.numberAt(max(s.first.Height, s.nodeFinal.Load())) {
+		return err
+	}
+	ours, err := fetchBlock(ctx, s.cfg.Node, api.AtHeight(s.heightOf(final.number)))
+	if err != nil || ours.ref == final {
+		return nil // the node may not have applied it yet
+	}
+	return s.unwindToSource(ctx, source)
 }
 
 func (s *Signer) carriedBy(ctx context.Context, carrier chain.Ref) (ref, error) {
@@ -66,7 +86,7 @@ func (s *Signer) carriedBy(ctx context.Context, carrier chain.Ref) (ref, error) 
 		if err != nil {
 			return ref{}, err
 		}
-		s.copied = copied{carrier, b.ref}
+		s.copied.carrier, s.copied.ref = carrier, b.ref
 	}
 	return s.copied.ref, s.check(carrier.Height, s.copied.ref)
 }
@@ -78,7 +98,7 @@ func (s *Signer) unwindToSource(ctx context.Context, source Engine) error {
 		if err != nil {
 			return err
 		}
-		theirs, err := source.blockAt(ctx, rpc.BlockNumber(ours.number-1))
+		theirs, err := source.blockIfAny(ctx, rpc.BlockNumber(ours.number-1))
 		if err != nil {
 			return err
 		}

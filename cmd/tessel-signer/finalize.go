@@ -41,7 +41,7 @@ func (c *finalizeCommand) Run(ctx context.Context, from *cli.Sources, stderr *cl
 	if err != nil {
 		return from.Blame(err, "")
 	}
-	f := &engineapi.Finalizer{Source: source, Node: client.New(c.Node.String()), Trail: c.Trail, Log: log,
+	f := &engineapi.Finalizer{Genesis: genesis, Source: source, Node: client.New(c.Node.String()), Trail: c.Trail, Log: log,
 		Watcher: seal.Watcher{Network: genesis.Network(), Key: keys()[0], Keys: keys, Settler: group.At(c.Signers), Dir: c.Dir}}
 	certified := prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tessel_signer_certified_height", Help: "The highest block that the node knows to be final."},
 		func() float64 { return float64(f.Certified()) })

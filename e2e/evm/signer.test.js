@@ -20,8 +20,10 @@ const statusOf = async name => JSON.parse(await run('tessel', 'status', '--datad
 const receipt = hash => until(() => call(net.url, 'eth_getTransactionReceipt', hash))
 const failureOf = command => run(...command).then(() => assert.fail('it has succeeded'), error => error)
 
+const sign = fields => faucet.signTransaction({ chainId: 1337, nonce: nonce++, to: faucet.address, gas: 21_000n, maxFeePerGas: 10n ** 11n, maxPriorityFeePerGas: 1n, ...fields })
+
 async function pay (fields) {
-  const raw = await faucet.signTransaction({ chainId: 1337, nonce: nonce++, to: faucet.address, gas: 21_000n, maxFeePerGas: 10n ** 11n, maxPriorityFeePerGas: 1n, ...fields })
+  const raw = await sign(fields)
   await until(() => call(net.url, 'eth_sendRawTransaction', raw))
   return keccak256(raw)
 }
@@ -29,6 +31,26 @@ async function pay (fields) {
 function onDevnet (...flags) {
   before(async () => { [net, nonce] = [await startDevnet('--finality-lag', 10_000, ...flags), 0] })
   after(() => net.stop(process.env.KEEP))
+}
+
+async function changeKey (name, from, after, ...flags) {
+  const [key, record] = [at(`keys/sequencer/${name}.key`), at(name + '.json')]
+  await run('tessel', 'keygen', key)
+  fs.writeFileSync(record, await run('tessel', 'rules', 'new', '--genesis', net.genesis, '--after', after, '--sequencer', `${from}:${key}`))
+  for (const holder of ['rules0', 'rules1']) await run('tessel', 'rules', 'sign', record, '--key', at(`keys/${holder}.key`))
+  await run('tessel', 'rules', 'submit', record, '--dir', at('signers/signer2/group'), ...flags)
+}
+
+// Stands for a client that derives the chain from its parent. It has the provider's blocks, and the test says which is finalized.
+async function startParent () {
+  const parent = { finalized: null }
+  const server = http.createServer(async (request, response) => {
+    const { id, method, params = [] } = JSON.parse(await request.toArray().then(Buffer.concat))
+    const result = params[0] === 'finalized' ? parent.finalized : await call(net.processes.geth0.rpc, method, ...params)
+    response.end(JSON.stringify({ jsonrpc: '2.0', id, result }))
+  }).listen(0, '127.0.0.1').unref()
+  await once(server, 'listening')
+  return Object.assign(parent, { url: '127.0.0.1:' + server.address().port })
 }
 
 describe('a group', () => {
@@ -45,25 +67,25 @@ describe('a group', () => {
     assert.equal(numbers.filter(number => number === numbers[0]).length, 8)
   })
 
-  it("keeps what has been accepted though the leader's geth crashes, and the lead then returns to it", async () => {
-    await net.recovered()
+  it('keeps what waits in the pool while every geth crashes in turn', async () => {
     nonce++
     const waiting = await pay() // which no block can take yet
     const leader = await net.leader()
-    await net.kill('geth' + leader)
-    net.start('geth' + leader)
-    await until(() => isReady(net.processes['signer' + leader].rpc).then(ready => ready && call(net.processes['geth' + leader].rpc, 'eth_chainId')))
-    await until(() => run('tessel', 'group', 'handover', flagOf('signer1', '--member').split(',')[leader - 1].split('@')[1], '--dir', at('signers/signer1/group')))
+    for (const site of [...net.sites.filter(site => site !== leader), leader]) {
+      const signer = net.processes['signer' + site].rpc
+      await net.recovered()
+      await net.kill('geth' + site)
+      await until(async () => !await isReady(signer))
+      net.start('geth' + site)
+      await until(() => isReady(signer))
+    }
     await pay({ nonce: --nonce - 1 })
     await receipt(waiting)
   })
 
   it('changes its key by a rules record, with no restart', async () => {
     const from = await head() + 10
-    await run('tessel', 'keygen', at('keys/sequencer/second.key'))
-    fs.writeFileSync(at('rules.json'), await run('tessel', 'rules', 'new', '--genesis', net.genesis, '--after', 'none', '--sequencer', `${from}:${at('keys/sequencer/second.key')}`))
-    for (const key of ['rules0', 'rules1']) await run('tessel', 'rules', 'sign', at('rules.json'), '--key', at(`keys/${key}.key`))
-    await run('tessel', 'rules', 'submit', at('rules.json'), '--dir', at('signers/signer2/group'))
+    await changeKey('second', from, 'none')
     await until(async () => await head() > from)
     assert.equal((await statusOf('node0')).rules, 1)
   })
@@ -79,6 +101,14 @@ describe('a group', () => {
     names.forEach(name => net.start(name))
     await receipt(await pay())
     assert.equal(await hashAt(number), hash)
+  })
+
+  it('offers again the transactions of blocks that a forced record has voided', async () => {
+    const hash = await pay()
+    const old = await receipt(hash)
+    await net.recovered()
+    await changeKey('third', Number(old.blockNumber), at('second.json'), '--force')
+    await until(async () => (await receipt(hash)).blockHash !== old.blockHash)
   })
 
   it('refuses a second signer in a directory, and an unwind of no block', async () => {
@@ -139,25 +169,46 @@ describe('a lone signer', () => {
     await carries(2)
   })
 
+  let parent
+
   it('has a watcher certify what the parent chain has finalized, and stop at a mismatch', async () => {
-    let finalized = null
-    const parent = http.createServer(async (request, response) => {
-      const { id, params } = JSON.parse(await request.toArray().then(Buffer.concat))
-      response.end(JSON.stringify({ jsonrpc: '2.0', id, result: params[0] === 'finalized' ? finalized : { number: '0xffff', hash: keccak256('0x') } }))
-    }).listen(0, '127.0.0.1')
-    await once(parent, 'listening')
-    await net.kill('watcher', 'SIGTERM')
-    const watcher = net.start('watcher', [...net.processes.watcher.command, '--trail', 0, '--from', '127.0.0.1:' + parent.address().port])
+    await Promise.all([net.kill('watcher', 'SIGTERM'), net.kill('geth0', 'SIGTERM')])
+    net.start('geth0', [...net.processes.geth0.command, '--http.api', 'eth,net,web3,debug'])
+    await until(() => isReady(net.url))
+    parent = await startParent()
+    const watcher = net.start('watcher', [...net.processes.watcher.command, '--trail', 0, '--from', parent.url])
     await until(() => isReady(net.processes.watcher.rpc))
     assert.equal((await statusOf('node0')).certified.height, 0)
-    finalized = { number: '0x3', hash: await hashAt(3) }
-    await until(async () => (await call(net.url, 'eth_getBlockByNumber', 'finalized', false)).hash === finalized.hash)
+    parent.finalized = { number: '0x3', hash: await hashAt(3) }
+    await until(async () => (await call(net.url, 'eth_getBlockByNumber', 'finalized', false)).hash === parent.finalized.hash)
     assert.match((await failureOf(['tessel-signer', 'unwind', 2, '--dir', at('signers/signer1')])).stderr, /final|settled/)
-    finalized = { number: '0x5', hash: await hashAt(4) }
+
+    await net.kill('engine0', 'SIGTERM') // so the parent keeps the branch that the signer is about to leave
+    const settled = await call(net.processes.geth0.rpc, 'eth_getBlockByNumber', 'latest', false)
+    await run('tessel-signer', 'unwind', settled.number - 2, '--dir', at('signers/signer1'))
+    await until(async () => (await statusOf('node1')).head.height > Number(settled.number) + 2 && ![undefined, settled.hash].includes(await hashAt(Number(settled.number), net.processes.geth1.rpc)))
+    parent.finalized = settled
     await until(() => watcher.exitCode !== null)
-    parent.close()
     assert.equal(watcher.exitCode, 78)
     assert.match(fs.readFileSync(at('watcher.log'), 'utf8'), /not the one that has settled/)
     assert.equal((await statusOf('node1')).certified.height, 3)
+  })
+
+  it('goes over to the settled branch after that, though it is shorter, and builds on it with what the other had', async () => {
+    const raw = await sign()
+    await call(net.processes.geth1.rpc, 'eth_sendRawTransaction', raw)
+    await until(() => call(net.processes.geth1.rpc, 'eth_getTransactionReceipt', keccak256(raw)))
+    const building = net.processes.signer1.command
+    await net.kill('signer1', 'SIGTERM')
+    net.start('signer1', [...building.toSpliced(building.indexOf('--jwt-secret'), 8), '--from', parent.url])
+    await until(() => fs.readFileSync(at('signer1.log'), 'utf8').includes('following a reorg of the source'))
+    await until(async () => (await statusOf('node1')).head.height === Number(parent.finalized.number))
+    net.start('watcher')
+    await until(async () => (await statusOf('node1')).certified.height === Number(parent.finalized.number))
+    await net.kill('signer1', 'SIGTERM')
+    net.start('signer1', building)
+    net.start('engine0')
+    await receipt(keccak256(raw))
+    assert.equal(await hashAt(Number(parent.finalized.number)), parent.finalized.hash)
   })
 })
