@@ -293,7 +293,7 @@ func (s *Signer) seal(ctx context.Context, block *sequencer.Block, items body) e
 	began := time.Now()
 	for _, item := range items {
 		if err := block.Append(item); err != nil {
-			return fmt.Errorf("Ethereum block %d has %d bytes more than a block can carry: %w", s.numberAt(s.sequencer.Head().Height+1), items.excess(), err)
+			return fmt.Errorf("the Ethereum block %d has %d bytes more than a block can carry: %w", s.numberAt(s.sequencer.Head().Height+1), items.excess(), err)
 		}
 	}
 	sealed, err := block.Seal(ctx)

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/unixsock"
 	"github.com/tessel-network/tessel/sequencer"
 	"github.com/tessel-network/tessel/sequencer/inbox"
@@ -136,7 +137,10 @@ func Unwind(ctx context.Context, dir string, height uint64) error {
 	return err
 }
 
-var errUnreached = errors.New("the signer cannot be reached")
+var (
+	errUnreached    = errors.New("the signer cannot be reached")
+	errMaybeUnwound = errors.New("the chain may have been unwound, so look at its head before you try again")
+)
 
 func askToUnwind(ctx context.Context, by *http.Client, url string, height uint64) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, fmt.Sprint(url, unwindPath, height), nil)
@@ -147,7 +151,7 @@ func askToUnwind(ctx context.Context, by *http.Client, url string, height uint64
 	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
 		return errUnreached
 	} else if err != nil {
-		return fmt.Errorf("the chain may have been unwound, so look at its head before you try again: %w", err)
+		return fmt.Errorf("%w: %w", errMaybeUnwound, err)
 	}
 	defer response.Body.Close()
 	reason, _ := io.ReadAll(response.Body) // the status says enough
@@ -231,9 +235,9 @@ func (s *Signer) unwind(ctx context.Context, height uint64) error {
 	if err != nil {
 		return err
 	}
-	return b.requeue.Unwind(ctx, s.numberAt(height), func() error {
+	err = b.requeue.Unwind(ctx, s.numberAt(height), func() error {
 		if err := s.sequencer.Unwind(to); errors.Is(err, sequencer.ErrUndecided) {
-			return fmt.Errorf("the chain may have been unwound, so look at its head before you try again: %w", err)
+			return fmt.Errorf("%w: %w", errMaybeUnwound, err)
 		} else if err != nil {
 			return err
 		}
@@ -241,6 +245,24 @@ func (s *Signer) unwind(ctx context.Context, height uint64) error {
 		_ = b.Rewind(ctx, to.Ref()) // the next Lead tries again
 		return nil
 	})
+	if err == nil && s.member == nil {
+		return s.signAbove(ctx, to)
+	}
+	return err
+}
+
+// signAbove makes a lone signer's unwind last. One that no block follows is taken back when the sequencer is opened again.
+func (s *Signer) signAbove(ctx context.Context, to *chain.Header) (err error) {
+	for wait := time.Duration(0); err == nil && s.sequencer.Head().Ref() == to.Ref(); {
+		sleep(ctx, wait)
+		if err = s.sequencer.Lead(ctx); err == nil {
+			wait, err = s.buildStep(ctx)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errMaybeUnwound, err)
+	}
+	return nil
 }
 
 type signerMetrics struct {

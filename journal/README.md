@@ -143,6 +143,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [time-left.md](time-left.md) | How long a catch-up has left, and why the estimate is a rough one |
 | [browser-verifier.md](browser-verifier.md) | Verifying reads in a browser, and why npm's ICS-23 library cannot |
 | [execution-clients.md](execution-clients.md) | Feeding a stock geth through the Engine API, and what killing it showed |
+| [a-signer-to-deploy.md](a-signer-to-deploy.md) | Having a stock geth build a group's blocks, and a storm of wallets on the shipped programs |
 | [removed-transactions.md](removed-transactions.md) | Why followers keep no transaction, and how signers offer removed ones again |
 | [trial-of-wallets.md](trial-of-wallets.md) | Wallets against real signers under reorgs, kills and full disks, and five ways to lose a payment |
 | [second-client.md](second-client.md) | What writing a client from the specification alone found |

@@ -140,7 +140,7 @@ describe('a lone signer', () => {
     net.start('signer1')
     net.start('geth1')
     await receipt(await pay())
-    assert.equal((await receipt(hash)).status, '0x1')
+    assert.notEqual((await receipt(hash)).blockHash, old.blockHash)
   })
 
   it('executes the chain again for a geth that has lost its disk', async () => {

@@ -128,9 +128,10 @@ function faultsOf (net, record) {
       await net.recovered()
     },
     async reorg () {
-      const standby = net.sites.find((leader => site => site !== leader)(await net.leader()))
-      record.unwoundTo = await call(net.url, 'eth_blockNumber') - 3
-      await run('tessel-signer', 'unwind', record.unwoundTo, '--dir', net.processes['signer' + standby].datadir)
+      const standby = net.processes['signer' + (await net.leader() % net.sites.length + 1)]
+      record.unwoundTo = await until(() => call(net.url, 'eth_blockNumber')) - 3
+      const unwind = () => run('tessel-signer', 'unwind', record.unwoundTo, '--dir', standby.datadir)
+      await unwind().catch(error => /nothing was unwound/.test(error.stderr) ? net.recovered().then(unwind) : Promise.reject(error)) // as amid an election
     },
     async leadersGeth () {
       const name = 'geth' + await net.leader()
