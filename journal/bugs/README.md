@@ -798,6 +798,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3870](B3870-commits-queued-at-a-busy-leader.md) | A leader whose uplink and processors were both busy took 800 ms for each commit, and kept the lead | fixed |
 | [B3871](B3871-stuck-leader-never-stopped.md) | A member whose handover was stuck did not stop if it lost the lead, and could be elected again | fixed |
 | [B3910](B3910-pool-unsaved-after-refused-unwind.md) | A signer could lose waiting transactions when finality removed blocks that a refused unwind had saved | fixed |
+| [B3911](B3911-geths-restarted-in-turn.md) | Restarting every signer's geth in turn lost the transactions that waited | fixed |
 | [B3930](B3930-reorg-below-a-synced-state.md) | A geth that has synced from its peers cannot follow a reorg below the state that it fetched | open |
 | [B3950](B3950-refused-packet-ends-a-connection.md) | One packet that the machine refuses ends a QUIC connection | fixed |
 | [B3951](B3951-datagrams-from-the-wrong-address.md) | Datagrams leave from another address than was dialled | fixed |
