@@ -66,7 +66,6 @@ Those that could have lost data or answered wrongly [have been tried](fates.md#s
 - One start of a node after a power cut [hung for 40 s](trial-of-sending-ahead.md), in about 400. No log was kept.
 - `fast-day` once missed the limit just after its failover, with 747 ms against 700 (seed 81). That was not traced.
 - `store_storm.py` reports "P95 save failed" for a node that rightly has no final state yet. The job `store-storm` has not met that with its seed, but could.
-- `group-empty-heir` once stood still twice for over 3 s, while a benchmark loaded the same disk. Commits and the rig's own calls were slow together, and no lead changed, so that is put down to slow fsyncs.
 - Some alarms of [the last checks of every promise](last-check.md) were put down to load or to the rig only by inference.
 - With commits of seconds on a running chain, one withheld header kept a node refusing for all of the 30 s that were watched. Its own disk holds the refusal's clock, so that may have no end.
 - At a load of 300 on 32 cores, `p2p.TestFloodingPeersShareOneRateOfControlMessages` failed once under the race detector, and the jobs `tip` and `stale-tail` once each. All three were starved: the flood never reached the rate, a call met its limit of time, and a replay of 3 CPU seconds took 16 s. None allows for that.

@@ -797,6 +797,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3850](B3850-slow-head-holds-the-start.md) | A `--snapshot` server that dripped the file's first bytes held up the start without end | fixed |
 | [B3870](B3870-commits-queued-at-a-busy-leader.md) | A leader whose uplink and processors were both busy took 800 ms for each commit, and kept the lead | fixed |
 | [B3871](B3871-stuck-leader-never-stopped.md) | A member whose handover was stuck did not stop if it lost the lead, and could be elected again | fixed |
+| [B3872](B3872-fsyncs-in-a-row.md) | On a loaded disk a group stood still for over 3 s, since a commit waited for up to nine fsyncs in a row | fixed |
 | [B3910](B3910-pool-unsaved-after-refused-unwind.md) | A signer could lose waiting transactions when finality removed blocks that a refused unwind had saved | fixed |
 | [B3911](B3911-geths-restarted-in-turn.md) | Restarting every signer's geth in turn lost the transactions that waited | fixed |
 | [B3930](B3930-reorg-below-a-synced-state.md) | A geth that has synced from its peers cannot follow a reorg below the state that it fetched | open |
