@@ -7,7 +7,7 @@ A connection's transport was chosen at the dial. So a node whose provider police
 It is a policy, in `peerset/transports.go` and `moves.go`, so the simulator runs it too.
 
 1. A node is *behind* while it lacks data and its best header is dated 3 s after its head. A silent sequencer makes no such header, and a node that its own disk holds back lacks nothing.
-2. After 8 s of that, it looks at its suppliers' datagrams. If a third of the samples show loss, a queue or a tunnel, it moves up to three peers to TCP.
+2. After 8 s of that, it looks at its suppliers' datagrams. If a third of the samples show loss without a queue, or a tunnel, or the mean queue is 20 ms, it moves up to three peers to TCP.
 3. The trial is won if the node then takes in 1.5 times as much, and verified bytes over TCP account for the gain. A lost trial is repeated after 2, 8, 32 and then 120 minutes.
 4. After a win, each peer whose own datagrams are lost is moved too.
 5. Every dialled peer on TCP, for whatever reason, is tried over QUIC again, one at a time. One that has to go back doubles the wait of all, up to ten minutes.
@@ -30,12 +30,16 @@ None of these was built.
 ## Telling a thin link from a shaper of UDP
 
 Both show a queue. My first test compared the probe's time with the connection's round trip, and then with its least. Both moved a simulated node on 1 Mbit/s: its very handshake had measured 56 ms on a path of 30.
-Now the probe races a ping on the old connection. In a shared queue they come together, and the node stays as it is. One race was too few, since a shaper's queue is empty at times, so there are three.
+Now the probe races a ping on the old connection. In a shared queue they come together, and the node stays as it is. A shaper's queue is empty at times, and jitter wins some races, so the probe must win two before it loses four.
 A policer of every protocol, or a queue that is fair between flows, still costs a trial.
+
+The rule that first landed went by glances: a queue of 10 ms, or one stall. In `lab/steady` that made five seeds of eight late on narrow paths, against one without it, and broke the catch-up with jitter.
+A move is not free: what was on its way is lost, and TCP is slower for the next 30 s. So the evidence is now the whole window's. In the first of those the seeds are as before, and in the second one run of six still makes a trial.
+A try of QUIC at a node with one peer also left a block half delivered, and the relay took over 5 s to repair it. A node that loses its last peer now fetches such a block.
 
 ## What it gains
 
-Real processes in namespaces, with four peers and a block of 1 MiB every 2 s, on a machine with a load of about 40. There is one run of each, of 60 to 90 s, with no added latency.
+Real processes in namespaces, with four peers and a block of 1 MiB every 2 s, on a machine with a load of about 40. There is one run of each, of 60 to 90 s, with no added latency. They are of the first rule; with the last, the first, third and fourth rows were 10.4, 11.6 and 8.5 s.
 
 | At the node | Worst lag, s | Median lag in the second half, s | |
 |---|---|---|---|

@@ -13,11 +13,15 @@ func (p *process) Probe(to *machine.Peer, done func(answered bool)) {
 	c := p.newConn(known.farHost, machine.Peer{ID: to.ID, Remote: to.Remote, TCP: !to.TCP})
 	c.dialled = func(_ *machine.Peer, err error) { done(err == errRefused) }
 	p.After(dialTimeout, func() { c.fail(errTimeout) })
+	c.pathFree = known.pathFree // a narrow path has one queue for all that crosses it
 	c.signal(knock)
 }
 
 func (p *process) answerProbe(from *conn) {
 	c := p.newConn(from.process.host, machine.Peer{TCP: from.tcp})
+	if known := p.connectedTo(from.process.id); known != nil {
+		c.pathFree = known.pathFree
+	}
 	c.far = from
 	c.signal(refusal)
 }

@@ -14,9 +14,10 @@ const (
 	maxMoveWait   = 10 * time.Minute
 	// moveTime is enough to close a connection and open the next.
 	moveTime = 3 * time.Second
-	// A queue is empty between blocks, so a probe races a ping a few times.
-	races   = 3
-	raceGap = 700 * time.Millisecond
+	// A queue is empty between blocks, and jitter decides some races, so a probe races a ping several times.
+	racesToWin  = 2
+	racesToLose = 4
+	raceGap     = 700 * time.Millisecond
 )
 
 // mover takes a peer that this node has dialled over to the other transport. There is one connection to
@@ -58,7 +59,7 @@ func (c *conn) movable() bool {
 // come together they have met the same queue, so the link is full whatever crosses it. It then calls declined, unless that is nil.
 func (m *mover) begin(c *conn, lead time.Duration, declined func()) {
 	c.move.probing = true
-	m.race(c, lead, races, func(answered, won bool) {
+	m.race(c, lead, 0, 0, func(answered, won bool) {
 		c.move.probing = false
 		if won && c.phase == joined && m.running {
 			m.counters.Moves++
@@ -75,7 +76,7 @@ func (m *mover) begin(c *conn, lead time.Duration, declined func()) {
 	})
 }
 
-func (m *mover) race(c *conn, lead time.Duration, left int, done func(answered, won bool)) {
+func (m *mover) race(c *conn, lead time.Duration, wins, losses int, done func(answered, won bool)) {
 	if c.phase != joined {
 		done(false, false)
 		return
@@ -86,11 +87,16 @@ func (m *mover) race(c *conn, lead time.Duration, left int, done func(answered, 
 	nonce := c.activity.nonce
 	m.env.Probe(c.Peer, func(answered bool) {
 		m.env.After(lead, func() {
-			if won := answered && (lead == 0 || c.activity.nonce == nonce); won || !answered || left == 1 {
+			if c.activity.nonce == nonce {
+				wins++
+			} else {
+				losses++
+			}
+			if won := answered && (lead == 0 || wins == racesToWin); won || !answered || losses == racesToLose {
 				done(answered, won)
 				return
 			}
-			m.env.After(raceGap, func() { m.race(c, lead, left-1, done) })
+			m.env.After(raceGap, func() { m.race(c, lead, wins, losses, done) })
 		})
 	})
 }

@@ -12,11 +12,11 @@ const (
 	// A node is behind while it lacks the data of so much of the chain. Its intake is measured for intakeWindow before a trial.
 	behindAfter  = 3 * time.Second
 	intakeWindow = 8 * time.Second
-	briefRespite = time.Second // does not end the window, since headers are late too
-	// A path is strained at a loss or a queue that an idle link does not have, or if datagrams have to be tunnelled. Chance seldom takes heavyLoss.
-	strainedLoss  = 0.03
-	strainedQueue = 10 * time.Millisecond
-	heavyLoss     = 0.1
+	briefRespite = 2 * time.Second // does not end the window, since headers are late too
+	// Chance seldom takes heavyLoss of a path's datagrams, and jitter seldom passes for a mean queue of longQueue.
+	heavyLoss   = 0.1
+	policedLoss = 0.04 // senders slow down at a policer. One number that was skipped on purpose shows as 0.03
+	longQueue   = 20 * time.Millisecond
 	// A trial moves trialPeers to TCP. It succeeds once the node takes in trialGain times what it did, over at least
 	// leastTrial. The gap to the next grows with each that fails, so a node that cannot be helped makes about ten a day.
 	trialPeers    = 3
@@ -66,10 +66,11 @@ type transports struct {
 
 // intake is what has come since a time, which is zero while nothing is being counted.
 type intake struct {
-	since             time.Time
-	overUDP           float64 // bytes from suppliers, useful or not
-	overTCP           float64 // verified bytes
-	samples, strained int     // of suppliers over UDP, at each tick
+	since            time.Time
+	overUDP          float64       // bytes from suppliers, useful or not
+	overTCP          float64       // verified bytes
+	samples, dropped int           // of suppliers over UDP, at each tick, and those that showed conn.dropped
+	queues           time.Duration // the sum of theirs
 }
 
 func (in *intake) rate(now time.Time) float64 {
@@ -82,8 +83,9 @@ type transportState struct {
 	stalled int   // ticks in a row
 }
 
-func (c *conn) strained() bool {
-	return c.Loss > strainedLoss || c.Queue > strainedQueue || c.Stalled || (c.hasServed() && !c.Direct)
+// dropped reports that its datagrams are lost with no queue to explain that, as at a policer, or do not get through at all.
+func (c *conn) dropped() bool {
+	return (c.Loss > policedLoss && c.Queue < longQueue) || c.Stalled || (c.hasServed() && !c.Direct)
 }
 
 func (t *transports) tick(now time.Time) {
@@ -124,8 +126,9 @@ func (t *transports) count(now time.Time) {
 		c.transport.counted = t.env.Arrived(c.Peer, wire.Live) + t.env.Arrived(c.Peer, wire.Bulk)
 		if anyone || t.judge.servedLately(now, c) {
 			in.overUDP += float64(c.transport.counted - before)
-			if in.samples++; c.strained() {
-				in.strained++
+			in.samples, in.queues = in.samples+1, in.queues+c.Queue
+			if c.dropped() {
+				in.dropped++
 			}
 		}
 	}
@@ -138,7 +141,8 @@ func (t *transports) count(now time.Time) {
 func (t *transports) judgeIntake(now time.Time) {
 	in := t.intake
 	t.intake = intake{since: now}
-	t.cfg.Log.Debug("behind", "bytesPerSecond", int(in.rate(now)), "samples", in.samples, "strained", in.strained)
+	queue, dropped := in.queues/time.Duration(max(in.samples, 1)), 3*in.dropped > in.samples
+	t.cfg.Log.Debug("behind", "bytesPerSecond", int(in.rate(now)), "queue", queue, "dropped", in.dropped, "of", in.samples)
 	if t.distrustsUDP(now) && in.rate(now) <= t.before { // TCP is no better any more
 		t.distrustUntil, t.returnAt, t.returnPause = now, now, 0
 	}
@@ -153,8 +157,12 @@ func (t *transports) judgeIntake(now time.Time) {
 			c.move.dueAt = time.Time{}
 		}
 	}
-	if now.Before(t.trialAt) || in.strained == 0 || 3*in.strained < in.samples {
+	if now.Before(t.trialAt) || (!dropped && queue < longQueue) {
 		return
+	}
+	lead := queue / 3
+	if dropped {
+		lead = 0
 	}
 	candidates := t.table.that(func(c *conn) bool { return !c.TCP && t.mayMove(now, c) })
 	t.shuffle(candidates)
@@ -162,7 +170,7 @@ func (t *transports) judgeIntake(now time.Time) {
 	t.before, t.trialAt = in.rate(now), next
 	for _, c := range candidates[:min(len(candidates), trialPeers)] {
 		t.trying = append(t.trying, c.ID)
-		t.toTCP(now, c, func() { t.trying = without(t.trying, c.ID) })
+		t.toTCP(now, c, lead, func() { t.trying = without(t.trying, c.ID) })
 	}
 }
 
@@ -205,17 +213,14 @@ func (t *transports) mayMove(now time.Time, c *conn) bool {
 	case t.pins.has(c.ID):
 		return true
 	}
-	scarce := now.Sub(t.random.crowdedOutAt) < scarcityMemory || t.table.churning(now)
+	turnedOver := t.counters.Leaves > t.counters.Moves+uint64(len(t.table.peers)) // a start or a few moves look like churn too
+	scarce := now.Sub(t.random.crowdedOutAt) < scarcityMemory || (turnedOver && t.table.churning(now))
 	// Defence: where slots are fought over, a supplier is not moved to another transport.
 	return !c.dial.reserved && !(scarce && t.judge.amongBestSuppliers(c))
 }
 
-// toTCP moves c, or asks it to move. Unless it has won a trial, or no queue explains the losses, TCP must first show that it passes the queue.
-func (t *transports) toTCP(now time.Time, c *conn, declined func()) {
-	lead := max(c.Queue/3, strainedQueue/2)
-	if c.Stalled || t.distrustsUDP(now) || (c.Loss > strainedLoss && c.Queue < 2*strainedQueue) {
-		lead = 0
-	}
+// toTCP moves c, or asks it to move. The arguments are those of mover.begin.
+func (t *transports) toTCP(now time.Time, c *conn, lead time.Duration, declined func()) {
 	if c.dialled() {
 		t.mover.begin(c, lead, declined)
 		return
@@ -241,7 +246,7 @@ func (t *transports) leaveBadPath(now time.Time, behind bool) {
 		}
 		dead := c.transport.stalled >= deadTicks && now.Sub(c.move.returnedAt) < watchTime
 		// Defence: a peer is moved to TCP only for what its own datagrams show.
-		lossy := distrusts && (c.Loss > heavyLoss || (behind && c.strained()))
+		lossy := distrusts && (c.Loss > heavyLoss || (behind && (c.dropped() || c.Queue > longQueue)))
 		if !c.TCP && (dead || lossy) && t.mayMove(now, c) {
 			bad = append(bad, c)
 		}
@@ -257,7 +262,7 @@ func (t *transports) leaveBadPath(now time.Time, behind bool) {
 		t.bounced, t.returnPause = true, min(2*max(t.returnPause, firstMoveWait), maxMoveWait)
 		t.returnAt = now.Add(t.returnPause)
 	}
-	t.toTCP(now, c, nil)
+	t.toTCP(now, c, 0, nil)
 }
 
 // returnOne tries QUIC for the peer on TCP that has been due for longest.
