@@ -46,7 +46,7 @@ The forwarder adds under 0.1 ms, so a client that reads its replies on the calle
 ## Under faults
 
 Fourteen callers read the head by HTTP and WebSocket for 85 s. Meanwhile a geth that prunes was killed four times and frozen once, the node was killed, frozen and restarted, the follower was frozen across a restart of geth, and there were reorgs of up to 30 blocks.
-Of 183,494 answers none was unsigned, or older than one that had been given before it was asked. None of 2,050 reads that were made while the node was syncing got an answer. The slowest HTTP read took 5.5 s. WebSocket reads that the frozen geth had been given waited for it.
+Of 183,494 answers none was unsigned, or older than one that had been given before it was asked. None of 2,050 reads that were made while the node was syncing got an answer. The slowest HTTP read took 5.5 s. WebSocket reads that the frozen geth had been given waited for it. A second run, after the last fixes, had the same result in 139,425 answers.
 
 ## A client's own sync
 
@@ -61,9 +61,9 @@ A real geth that prunes synced about 400 blocks and 59,000 accounts. One static 
 | During the sync | Ready after the fault |
 |---|---|
 | Only the peer with the other chain, for 12 s | 5 s after the honest one came |
-| The follower killed; geth killed twice; both killed as the state was committed; geth killed just after | 2 to 4 s |
-| A reorg of 20 | 13 s |
-| The same in a full sync, with the follower killed | 11 s |
+| The follower killed; geth killed twice; both killed as the state was committed; geth killed just after | 2 to 4 s, and once 10 |
+| A reorg of 20 | 12 and 13 s |
+| The same in a full sync, with the follower killed | 11 and 12 s |
 | A reorg of 100, during it or just after | never: [B3930](bugs/B3930-reorg-below-a-synced-state.md) |
 
 ## Other clients
