@@ -53,6 +53,22 @@ async function startParent () {
   return Object.assign(parent, { url: '127.0.0.1:' + server.address().port })
 }
 
+// Starts the node of another Tessel chain for the lone signer's geth, and gives the command of its signer.
+async function startChain (name, portStep) {
+  const port = Number(new URL(net.url).port) + portStep
+  const genesis = at(name + '-genesis.json')
+  fs.writeFileSync(genesis, await run('tessel', 'genesis', '--chain-id', port, '--sequencer', at('keys/sequencer/first.key'), '--finality', at('keys/finality/first.key')))
+  net.start(name + '-node', ['tessel', 'node', '--genesis', genesis, '--datadir', at('nodes/' + name), '--rpc', `127.0.0.1:${port}`, '--submit', `127.0.0.1:${port + 1}`,
+    '--listen', `/ip4/127.0.0.1/udp/${port + 2}/quic-v1`, '--allow-net', '127.0.0.0/8', '--memory', '256MiB'])
+  return {
+    signer: ['tessel-signer', 'run', '--alone', '--genesis', genesis, '--keys', at('keys/sequencer'), '--dir', at('signers/' + name), '--node', `127.0.0.1:${port + 1}`],
+    carries: (height, number) => until(async () => {
+      const { transactions: [carried] } = await callWith(`http://127.0.0.1:${port}`, 'tessel_getBlock', { block: height })
+      return carried === await call(net.processes.geth1.rpc, 'debug_getRawBlock', toHex(number)) && carried
+    })
+  }
+}
+
 describe('a group', () => {
   onDevnet()
 
@@ -152,21 +168,13 @@ describe('a lone signer', () => {
   })
 
   it("has its blocks signed for another Tessel chain, as another sequencer's, through a reorg", async () => {
-    const port = Number(new URL(net.url).port)
-    fs.writeFileSync(at('second.json'), await run('tessel', 'genesis', '--chain-id', 2, '--sequencer', at('keys/sequencer/first.key'), '--finality', at('keys/finality/first.key')))
-    net.start('second-node', ['tessel', 'node', '--genesis', at('second.json'), '--datadir', at('nodes/second'), '--rpc', `127.0.0.1:${port + 80}`, '--submit', `127.0.0.1:${port + 81}`,
-      '--listen', `/ip4/127.0.0.1/udp/${port + 82}/quic-v1`, '--allow-net', '127.0.0.0/8', '--memory', '256MiB'])
-    net.start('second-signer', ['tessel-signer', 'run', '--alone', '--genesis', at('second.json'), '--keys', at('keys/sequencer'), '--dir', at('signers/second'),
-      '--node', `127.0.0.1:${port + 81}`, '--from', net.processes.geth1.rpc, '--first-block', 2])
-    const carries = number => until(async () => {
-      const { transactions: [carried] } = await callWith(`http://127.0.0.1:${port + 80}`, 'tessel_getBlock', { block: number - 1 })
-      return carried === await call(net.processes.geth1.rpc, 'debug_getRawBlock', toHex(number)) && carried
-    })
+    const { signer, carries } = await startChain('second', 80)
+    net.start('second-signer', [...signer, '--from', net.processes.geth1.rpc, '--first-block', 2])
     const number = Number((await receipt(await pay())).blockNumber)
-    const before = await carries(number)
+    const before = await carries(number - 1, number)
     await run('tessel-signer', 'unwind', number - 2, '--dir', at('signers/signer1'))
-    assert.notEqual(await carries(number), before)
-    await carries(2)
+    assert.notEqual(await carries(number - 1, number), before)
+    await carries(1, 2)
   })
 
   let parent
@@ -210,5 +218,17 @@ describe('a lone signer', () => {
     net.start('engine0')
     await receipt(keccak256(raw))
     assert.equal(await hashAt(Number(parent.finalized.number)), parent.finalized.hash)
+  })
+
+  it('takes no block from a geth that has some when a new chain begins, and carries on from them when it is told to', async () => {
+    await net.kill('signer1', 'SIGTERM')
+    const last = await head(net.processes.geth1.rpc)
+    const { signer, carries } = await startChain('third', 85)
+    signer.push(...['--jwt-secret', '--engine', '--http', '--inbox'].flatMap(flag => [flag, flagOf('signer1', flag)]))
+    net.start('third-signer', signer)
+    await until(() => fs.readFileSync(at('third-signer.log'), 'utf8').includes(`--first-block ${last + 1}`))
+    await net.kill('third-signer', 'SIGTERM')
+    net.start('third-signer', [...signer, '--first-block', last + 1])
+    await carries(1, last + 1)
   })
 })
