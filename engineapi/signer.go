@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -176,18 +177,26 @@ func (s *Signer) Run(ctx context.Context) error {
 		watching.Go(func() { s.refillPool(ctx) })
 	}
 	for ; ctx.Err() == nil; sleep(ctx, checkPeriod) {
-		if err := s.open(ctx); err == nil {
-			if err = s.sequence(ctx); ctx.Err() == nil && s.member != nil {
-				return errors.Join(err, s.close(ctx))
-			}
-			s.note(ctx, errors.Join(err, s.close(ctx))) // opening it again mends all that a lone signer can meet, or says why not
-		} else if _, unreached := errors.AsType[net.Error](err); unreached || errors.Is(err, sequencer.ErrNodeBehind) || ctx.Err() != nil {
-			s.note(ctx, err)
-		} else {
+		err := s.open(ctx)
+		lasts := err != nil && !isOutage(err)
+		if err == nil {
+			err = errors.Join(s.sequence(ctx), s.close(ctx))
+			// Opening it again mends all else that a lone signer can meet, or says why not.
+			_, ofDisk := errors.AsType[*fs.PathError](err)
+			lasts = s.member != nil || ofDisk
+		}
+		if lasts && ctx.Err() == nil {
 			return err
 		}
+		s.note(ctx, err)
 	}
 	return nil
+}
+
+// isOutage is true if the node or the client is down, or the node is behind.
+func isOutage(err error) bool {
+	_, ofSocket := errors.AsType[*net.OpError](err)
+	return ofSocket || slices.ContainsFunc([]error{sequencer.ErrNodeBehind, errUnanswered, io.EOF, context.DeadlineExceeded}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 func (s *Signer) open(ctx context.Context) (err error) {

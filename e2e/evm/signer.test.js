@@ -177,6 +177,19 @@ describe('a lone signer', () => {
     await carries(1, 2)
   })
 
+  it('exits with 73 when its disk is full, and carries on once there is room', async () => {
+    const [dir, small] = [at('signers/signer1'), at('small')]
+    await net.kill('signer1', 'SIGTERM')
+    fs.mkdirSync(small)
+    const command = net.processes.signer1.command
+    const signer = net.start('signer1', ['unshare', '--map-root-user', '--mount', 'sh', '-c', `mount -t tmpfs -o size=256m none ${small} && cp -a ${dir}/. ${small} && { "$@" --dir ${small} &
+      until curl -sf ${net.processes.signer1.rpc}/readyz; do sleep 1; done; cat /dev/zero > ${small}/filler; wait $!; code=$?; rm ${small}/filler; cp -a ${small}/. ${dir}; exit $code; }`, 'sh', ...command])
+    await until(() => signer.exitCode !== null)
+    assert.equal(signer.exitCode, 73)
+    net.start('signer1', command)
+    await receipt(await pay())
+  })
+
   let parent
 
   it('has a watcher certify what the parent chain has finalized, and stop at a mismatch', async () => {
