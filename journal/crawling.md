@@ -20,4 +20,5 @@ A crawl begins 50 dials a second, and ends at `--timeout`. If any limit has left
 ## Measured
 
 102 real processes on one busy machine: a third of `28fb20fa`, a quarter full at `--max-peers 8`, a tenth without UDP, and one more that was hidden.
-Five crawls of five found all 102 and never the hidden one, in 3.9 to 4.8 s. A visit cost a node 5.4 kB in and 6.6 kB out, and nobody was banned.
+Five crawls of five found all 102 and never the hidden one, in 3.9 to 4.8 s, and so did five more on a later network. Nobody was banned.
+A visit cost a node 5.4 kB in and 6.6 kB out. At an idle node it took 2.5 to 3.4 ms of CPU, in three series of 25 on the same busy machine.

@@ -54,11 +54,18 @@ Real processes in namespaces, with four peers and a block of 1 MiB every 2 s, on
 
 With 26 peers, half of them of `28fb20fa`, the worst lag under the policer was 26.6 and 13.0 s in two runs. The fetcher prefers peers that it knows, and the first trial was won with 2 s to spare.
 So a peer on trial is now given work whenever it has none, and the worst was 12.3 s in one run. When the policer was lifted, one peer went back every 5 s or so.
-A listener whose only source had dialled it recovered in the same way (8.6 s), and so did a pair whose sender's firewall policed its UDP (9.7 s). There a try of QUIC made one block 4.6 s late, at a load of 180.
+A listener whose only source had dialled it recovered in the same way (8.6 s), and so did a pair whose sender's firewall policed its UDP (9.7 s). There a try of QUIC made one block 4.4 to 4.6 s late, in both runs.
 
 In a small network the listener dialled the mover in the gap, and that connection sometimes won. So the goodbye says that the peer is coming back, and the listener waits 3 s.
+
+Of 11 fresh random worlds, ten gave the same figures with the first rule as without it, and one had a p99 of 1,553 ms for 1,563.
 
 ## What a liar gains
 
 It can begin a trial only at a node that its other peers leave behind. That moves three peers, which stay peers. If it then wins the trial, only peers whose own datagrams fare badly follow.
 Where listeners have lately been full, the best suppliers and those with a reservation are never moved, since their slots might not be won again. Such a node tries TCP with its other peers.
+
+## What is left
+
+A node that hovers 2 to 3 s behind is not helped until it stays beyond that: with half of UDP lost, that took 40 s in one run.
+A listener does not carry over the age and score of a peer that moves, and cannot move one of `28fb20fa` that has dialled it. No run had real latency.
