@@ -53,14 +53,14 @@ Moving a silent stripe brings no chunk twice, so that is now allowed. Cells are 
 | *Both, and pulls whenever needed chunks take under 70% of the link* | 5.67, 6.09, 6.30, and one node 9.6 |
 | *The moves, made sooner by a penalty on silence* | 5.88, 5.88, 6.10 |
 
-On 480 nodes, with that rule, the last node needed 7.6, 8.04 and 7.2 s, where it had needed 8.1, 8.8 and 8.2.
+On 480 nodes, with that rule, the last node needed 7.6, 8.04 and 7.2 s, where it had needed 8.1, 8.8 and 8.2. With the rules below too, fresh seeds 74 and 75 gave 7.9 and 7.0, and a reorg without Sybils 4.7.
 
 ## On 29 chunks of 32, with an idle downlink
 
 When a third of 100 nodes were killed at the peak (`fast-restart`), the worst pair of the others was 0.89, 0.57 and 1.37 s. In the last, a node's pulls and its new parents brought the same 330 chunks in half a second.
 That overdrew its budget for pulls, which is a twentieth of its thinner direction. So for 1.2 s it held 29 to 31 chunks of up to 46 segments, on a downlink that was two thirds idle, and could not ask.
 
-The budget for chunks that come twice now saves up 8 s, not 2. Its rate is the same. The three seeds then gave 0.54, 0.56 and 0.75 s, and a betrayal did not change.
+The budget for chunks that come twice now saves up 8 s, not 2. Its rate is the same. The three seeds then gave 0.54, 0.56 and 0.75 s, and a betrayal did not change. Over seeds 3 to 8, the worst pair of any node was 0.58 to 0.79 s.
 The requests themselves keep their 2 s, as they take the node's own uplink: with 8 s for both, a node on 1 Mbit/s asked 448 times in 10 s, where a test allows 350.
 
 ## One block every 138 ms

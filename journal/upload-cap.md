@@ -23,7 +23,8 @@ Simulated, `capped` on 300 nodes with 25 blocks: a quarter are capped at the cha
 | 91 | 175 / 332 | 182 / 329 | 27% |
 | 92 | 176 / 330 | 180 / 330 | 23% |
 
-A full block takes such a node two seconds, so its price is high and few take stripes from it. The others send what it does not.
+At the peak of the fast chain, on 100 nodes of which a quarter are capped at 10 MB/s, p99 went from 189 to 192 ms and from 190 to 198 (seeds 1 and 2). The busiest used 80% of its cap.
+On the slow chain a full block takes such a node two seconds, so its price is high and few take stripes from it. The others send what it does not.
 
 Real processes, on a busy machine: each capped node followed a chain of 120 kB/s, and was the only peer of two newcomers. nftables counted its packets for 55 s, with an MTU of 1,500 and no offloading. All four stayed at the tip.
 

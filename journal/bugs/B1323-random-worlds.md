@@ -62,6 +62,9 @@ Worlds of 50 nodes had made the bug look rarer than it is. None had a ban, a wro
   It stayed in the relay while up to 76 s behind, and made only 11 dials in a minute, though more paths are what it needs. Nothing was tried for that.
 - In 0, 14 and 39 the worst node was 3.6 to 4.1 s late, and refused nothing. The others were not traced.
 
+**World 6610300** has room, and no node of it stalls, but its p99 is 1.2 s against a limit of 0.5. Its blocks are 10 KB, in clumps, on paths that lose 1.4%. Nodes needed only 1,000 to 7,000 chunks for 700 blocks, so most took them whole.
+The slowest 1% see even the header after 770 ms, and wide nodes are as late as thin ones. By reading, a whole segment has one parent and no spare, so each loss holds up a subtree. Taking chunks instead was not tried.
+
 ## Fix
 
 These were tried on 5518215 with 40 nodes and seed 1, and dropped. With none of them 4 nodes failed, and the worst was 9.2 s behind.

@@ -34,6 +34,8 @@ It is older than the encrypted segments: 7 seeds of 12 failed at `345deb1d`. A s
 | **Either of the last two, while it believes** | | That region has 6.1 s, and 5.4 with no belief at all |
 | Anything is overdue, whether it believes or not | not run | `06-false-site` had a worse p99 in three draws of three, and one node of `01-site-inbound` took 15 s to start |
 
+With the rule and [those for reorgs](../reorg-at-link-speed.md) of the same commit, `crowded-site` was live in time in takes 10 to 12. Before, it was in two of those.
+
 **That the real run had this cause is an inference,** as its records do not hold the relay's state. Its 3 s of lag while fetching did not show in the simulator, even after that pause.
 A far peer that loses much keeps the belief alive for a minute, since a true site's link may show in no other way.
 

@@ -41,6 +41,17 @@ Tried, and dropped: letting followers import whenever they were short, or saw no
 taking a long round trip for a queue, which misled a quarter of a thin network; fewer roots, no pulls from the publisher, and history that does not yield, none of which helped a network that was far behind.
 Followers keep their far connections: in 20081 they have only about eight each, and most of the upkeep is handshakes that others begin.
 
+## Why world 8400094 never arrives
+
+This is from simulated traces at `6660023f`. Its 38 nodes share 14 Mbit/s, and the chain begins with six blocks of 813 KB, which the relay gives up while the site's dials fill the link.
+**The relay then delivers nearly all later blocks, and the link is often idle. It is the fetching of the first ones that never ends,** for two reasons.
+
+- **The toll grows with a block's size, whatever the link's rate.** `spares` waits 3 to 22 s for each 8 KB, which is 5 to 37 minutes for a block that crosses in half a second. Each request for a small block begins that wait again.
+- **A node has five to twelve requests open across the link,** from its first seconds or from turns. All trickle, so few time out, and in 70 s two traced nodes completed no large one.
+
+Counting at most 40 or 64 KB of a block did not help. Allowing one request across the link at a time got one block through, and none together with that bound.
+Left to try: cancel all but the oldest request once there is a toll, or pull old blocks as chunks, which the site's nodes can share.
+
 ## Attempts at `96fdad9a`
 
 All of this is simulated. `small-site` passes on seeds 1 to 6, within 2.8 s. **World 20159 does worse than was known:** in two takes of six, five or six nodes of its site were never live in its 101 s. Those takes would miss the test's bound of 90 s.
