@@ -264,7 +264,7 @@ func (s *Syncer) describe() string {
 		return fmt.Sprintf("it has fetched the state, and keeps the damaged one until it has the blocks up to %d, or a certificate there", d.heldFor)
 	case d.wait.began && !d.wait.passedOver && s.complete():
 		return s.describeWait()
-	case len(d.Missing) == 0 && !s.history.MayMoveBase() && s.saver.WholeHeight()+1 < s.history.Kept().From:
+	case len(d.Missing) == 0 && !s.history.MayMoveBase() && s.saver.WholeHeight() < d.Highest:
 		return "rolling its state forward with old blocks, which it must fetch" + CheckpointAdvice(s.saver.FinalRun())
 	case len(d.Missing) == 0:
 		return "rolling the fetched state forward"
