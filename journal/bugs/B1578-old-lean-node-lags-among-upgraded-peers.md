@@ -26,3 +26,5 @@ The server answers `Watch` again: it sends `Have` after each new block and each 
 ## Cost
 
 Two kinds of message stay for as long as that release may be in a network. A watcher costs a timer, and up to ten small messages a second.
+
+The fix and its test were taken out again once `28fb20fa` was the oldest release that a network must work beside. That one never watches.

@@ -804,5 +804,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3950](B3950-refused-packet-ends-a-connection.md) | One packet that the machine refuses ends a QUIC connection | fixed |
 | [B3951](B3951-datagrams-from-the-wrong-address.md) | Datagrams leave from another address than was dialled | fixed |
 | [B3952](B3952-policed-udp.md) | A node whose UDP is policed falls behind for good, though TCP is free | fixed |
+| [B3990](B3990-repair-waits-without-advice.md) | A repair that waited for pruned blocks did not name the checkpoint that would end the wait | fixed |
 
 <!-- end of generated text -->
