@@ -61,6 +61,7 @@ When a third of 100 nodes were killed at the peak (`fast-restart`), the worst pa
 That overdrew its budget for pulls, which is a twentieth of its thinner direction. So for 1.2 s it held 29 to 31 chunks of up to 46 segments, on a downlink that was two thirds idle, and could not ask.
 
 The budget for chunks that come twice now saves up 8 s, not 2. Its rate is the same. The three seeds then gave 0.54, 0.56 and 0.75 s, and a betrayal did not change. Over seeds 3 to 8, the worst pair of any node was 0.58 to 0.79 s.
+`false-imports` had late nodes on three seeds of eight, and on five before. Tripled, so that its site is overloaded, it collapsed in four draws of four, and in three before. `drip-leech` and `feigned-queue` did not move, and `thin-roots` went from 2.1 s to 2.4 (90 nodes, one draw).
 The requests themselves keep their 2 s, as they take the node's own uplink: with 8 s for both, a node on 1 Mbit/s asked 448 times in 10 s, where a test allows 350.
 
 ## One block every 138 ms

@@ -65,6 +65,8 @@ Worlds of 50 nodes had made the bug look rarer than it is. None had a ban, a wro
 **World 6610300** has room, and no node of it stalls, but its p99 is 1.2 s against a limit of 0.5. Its blocks are 10 KB, in clumps, on paths that lose 1.4%. Nodes needed only 1,000 to 7,000 chunks for 700 blocks, so most took them whole.
 The slowest 1% see even the header after 770 ms, and wide nodes are as late as thin ones. By reading, a whole segment has one parent and no spare, so each loss holds up a subtree. Taking chunks instead was not tried.
 
+**World 6610355** had no stall in one draw at `6660023f`, but narrowly: one start took 29.9 s, and one node was 2.7 s late. That node, on 8 Mbit/s down and 1 up, often took all 35 stripes from two or three parents, and was late as it replaced them.
+
 ## Fix
 
 These were tried on 5518215 with 40 nodes and seed 1, and dropped. With none of them 4 nodes failed, and the worst was 9.2 s behind.
