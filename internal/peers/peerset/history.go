@@ -1,6 +1,7 @@
 package peerset
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -55,10 +56,12 @@ func (h *historySlots) seek(now time.Time, a wire.Address) {
 	h.sought = appendRecent(without(h.sought, last), sought{a, now, wait}, maxSought)
 }
 
-// claim always succeeds, if need be at the cost of the peer that has been idle longest.
+// claim always succeeds, if need be at the cost of the peer that will be of use last, or else has been idle longest.
 func (h *historySlots) claim() bool {
 	if holders := h.table.holders(wire.ForHistory); len(holders) >= h.slots.history {
-		idlest := slices.MinFunc(holders, func(a, b *conn) int { return lastUse(a).Compare(lastUse(b)) })
+		idlest := slices.MinFunc(holders, func(a, b *conn) int {
+			return cmp.Or(cmp.Compare(b.UseAfter, a.UseAfter), lastUse(a).Compare(lastUse(b)))
+		})
 		h.table.drop(idlest, wire.ByeReplaced)
 	}
 	return true

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -15,20 +16,59 @@ const (
 	// The search looks ahead by what the download will reach in aheadTime: at least one stretch, and at most maxAhead.
 	// That is well within the time for which an idle holder keeps its slot.
 	aheadTime = 20 * time.Second
-	maxAhead  = 6
+	maxAhead  = 4
+	// sharedHolders are wanted for those stretches together, in equal shares. It is about the slots that holders have.
+	sharedHolders = 15
 )
 
-// unheldAhead lists a height in each of the stretches that follow a block's, if the download will soon reach it and no peer claims it.
-func (r *round) unheldAhead(first *chain.Header) (heights []uint64) {
-	if first == nil || !r.isRecent(first) || r.unheld.height == first.Height { // that block itself comes first
+// scarceAhead lists a missing height in each of the next stretches that has too few holders, if a search is due.
+// It also tells the peer set how soon each peer will be of use.
+func (r *round) scarceAhead() (heights []uint64) {
+	q := &r.search
+	if r.first == nil || !r.isRecent(r.first) || r.now.Before(q.nextAt) || r.now.Sub(q.listedAt) < searchGap/2 {
 		return nil
 	}
-	stretchBytes := float64(stages.SliceBlocks * (first.PayloadBytes() + wantBytes))
-	for ahead := range uint64(min(1+r.inflow.rate(r.now)*aheadTime.Seconds()/stretchBytes, maxAhead)) {
-		height := (first.Height/stages.SliceBlocks + 1 + ahead) * stages.SliceBlocks
-		if height < r.status.TopFinal.Height && r.search.holdersOf(height) == 0 {
+	q.listedAt = r.now
+	stretches := r.nextStretches()
+	for _, s := range r.suppliers {
+		s.peer.UseAfter = slices.IndexFunc(stretches, func(height uint64) bool { return s.nextBlock(height) == height })
+		if s.peer.UseAfter < 0 || !q.looksAhead() {
+			s.peer.UseAfter = 0
+			if q.looksAhead() && len(s.blocks) > 0 {
+				s.peer.UseAfter = len(stretches)
+			}
+		}
+	}
+	for i, height := range stretches {
+		holders := q.holdersOf(height)
+		if holders == 0 && i == 0 { // that block itself comes first
+			return nil
+		}
+		if holders == 0 {
+			q.aheadAt = r.now
+		}
+		if q.looksAhead() && holders < sharedHolders/len(stretches) {
 			heights = append(heights, height)
 		}
+	}
+	return heights
+}
+
+// nextStretches lists a missing height in each final stretch that the download is at or will soon reach.
+func (r *round) nextStretches() (heights []uint64) {
+	stretchBytes := float64(stages.SliceBlocks * (r.first.PayloadBytes() + wantBytes))
+	count := 1 + int(min(1+r.inflow.rate(r.now)*aheadTime.Seconds()/stretchBytes, maxAhead))
+	next := uint64(0) // the first height above those stretches
+	for need := range r.chain.MissingPayloads() {
+		if height := need.Header.Height; len(heights) == count || height >= r.status.TopFinal.Height {
+			return heights
+		} else if height >= next {
+			heights, next = append(heights, height), (height/stages.SliceBlocks+1)*stages.SliceBlocks
+		}
+	}
+	// The window ends here. Any stretch that has been asked for to its end lacks nothing.
+	for next = max(next, r.search.askedUpTo+1); len(heights) < count && next < r.status.TopFinal.Height; next += stages.SliceBlocks - next%stages.SliceBlocks {
+		heights = append(heights, next)
 	}
 	return heights
 }
@@ -42,7 +82,7 @@ func (q *search) askAhead(heights []uint64) {
 			break
 		}
 	}
-	q.ahead, q.aheadAt = next, q.env.Now()
+	q.ahead = next
 	q.askForHolders(next, max(len(q.suppliers), searchFanout), true)
 	q.sparing = true
 }
