@@ -20,7 +20,7 @@ const largeStateBytes = 300 << 30
 // skipLarge has peers answer a node's sample, and returns once it has begun to fetch a state anew.
 func (n *node) skipLarge(from *node) {
 	n.t.Helper()
-	for end := n.now.Add(time.Hour); !n.Status().Snapshot || n.Status().SnapshotShare > 0; n.serve() {
+	for end := n.now.Add(time.Hour); !n.Status().Snapshot && n.Status().Base.Height < n.Certificate().Block.Height; n.serve() {
 		if _, missing := n.MissingState(); len(missing) > 0 && missing[0].Len == 0 {
 			at := n.world.blocks[n.Certificate().Block]
 			n.OfferChunk(at.ref(), wholeChunk(at), func(error) {})
@@ -381,5 +381,100 @@ func TestADownloadWithNoRoomForAnotherOutwaitsABlockThatIsAMinuteLate(t *testing
 	n.firstBlock = 0
 	if n.serve(); n.Status().SnapshotShare < had {
 		t.Errorf("it had saved %v of the state, and has %v now that the blocks have come", had, n.Status().SnapshotShare)
+	}
+}
+
+// fetchingEarly is a node that has fetched three quarters of a state in the first 20 s of its wait, as all peers say that they have pruned its next block.
+func fetchingEarly(n, from *node) {
+	n.t.Helper()
+	n.AskPeersWith(func(height uint64) bool { return height < n.firstBlock })
+	head, began := n.Head(), n.now
+	for imported, _ := n.state.Aside(); len(imported.Missing) != 1 || imported.Missing[0].Len != 2; imported, _ = n.state.Aside() {
+		n.serve()
+		if n.serveChunk(from); n.now.Sub(began) > 28*time.Second || n.Status().Snapshot || n.Head() != head {
+			n.t.Fatalf("after %v it has %+v, and is %s", n.now.Sub(began), imported, n.Status().Reason)
+		}
+	}
+}
+
+func TestAStateIsFetchedDuringTheWaitForAPrunedBlockAndUsedOnlyIfThatDoesNotCome(t *testing.T) {
+	t.Parallel()
+	for _, blockComes := range []bool{false, true} {
+		n, from, tip := away(t, 100)
+		n.size = largeStateBytes
+		fetchingEarly(n, from)
+		if blockComes {
+			n.firstBlock = 0
+		}
+		fetched := n.supply(from, tip, 30*time.Second)
+		if base := n.Status().Base.Height; (base == 30) != blockComes || fetched > stateBytes(tip)/2 {
+			t.Errorf("its base is %d, and it has fetched %d more bytes of %d", base, fetched, stateBytes(tip))
+		}
+		n.wantState(tip)
+		n.wantOneState()
+	}
+}
+
+func TestNoStateIsFetchedDuringTheWaitIntoADiskWithoutRoom(t *testing.T) {
+	t.Parallel()
+	n, from, tip := away(t, 100)
+	n.size, n.free = largeStateBytes, func() int64 { return 1 << 10 }
+	n.AskPeersWith(func(uint64) bool { return true })
+	n.hear(tip, 12*time.Second)
+	n.serveChunk(from)
+	n.hear(tip, time.Minute)
+	n.wantWaitForRoom()
+	if _, missing := n.MissingState(); len(missing) > 0 {
+		t.Error("it goes on asking for", missing)
+	}
+	n.wantOneState()
+}
+
+func TestADownloadThatTheStateHasPassedIsNotResumedByALaterSkip(t *testing.T) {
+	t.Parallel()
+	n, from, tip := away(t, 100)
+	n.size = largeStateBytes
+	fetchingEarly(n, from)
+	n.serveChunk(from)
+	last := n.world.grow(tip, 100)
+	n.withheld[last.at(tip.Header.Height+1).ref()] = true
+	n.certify(last)
+	n.firstBlock = 0
+	n.hear(last, 15*time.Second)
+	n.wantHead(tip)
+	if _, left := n.state.Aside(); !left {
+		t.Fatal("the download is gone already")
+	}
+	from = source(t, n.world, last)
+	n.Listen(stages.Listener{Changed: func() {
+		if imported, importing := n.state.Importing(); importing && imported.Lowest < tip.Header.Height {
+			t.Fatalf("it goes back to a download at %d", imported.Lowest)
+		}
+	}})
+	n.supply(from, last, 25*time.Second)
+	n.wantHead(last)
+}
+
+func TestAPowerCutAnywhereInAnEarlyDownloadSparesNoRoot(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	first, from, tip := away(t, 40)
+	var cuts []cut
+	first.stop()
+	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+	first.size = largeStateBytes
+	first.mustBoot()
+	fetchingEarly(first, from)
+	duringWait := len(cuts)
+	first.supply(from, tip, 20*time.Second)
+	first.wantState(tip)
+	for i, c := range cuts {
+		n := newNode(t, first.world, c.fs, first.config)
+		n.promises, n.size, n.firstBlock = c.promises, largeStateBytes, first.firstBlock*uint64(i%2)
+		n.mustBoot()
+		n.sync(from, tip, 2*time.Minute)
+		if n.wantHead(tip); i < duringWait && n.firstBlock == 0 && n.Status().Base.Height != 30 {
+			t.Fatalf("after cut %d it has skipped to %s, though its blocks came", i, n.Status().Base)
+		}
 	}
 }

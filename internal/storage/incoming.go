@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -16,7 +17,7 @@ import (
 )
 
 // incomingDir is inside the state's directory. It holds a snapshot that is to
-// replace the state, and only one of the two is open at a time. A snapshot that
+// replace the state, and only one of the two is in use at a time. A snapshot that
 // is complete there has been checked, so the replacement is simply done again
 // until the directory is gone.
 const incomingDir = "incoming"
@@ -279,7 +280,7 @@ func isDir(files vfs.FS, path string) bool {
 
 func (d *OnDisk) removeIncoming() error {
 	d.aside.Store(nil)
-	return d.remove(incomingDir)
+	return cmp.Or(d.closeEarly(), d.remove(incomingDir))
 }
 
 func (d *OnDisk) removeReplay() error {

@@ -15,7 +15,7 @@ import (
 
 // No state is deleted before its replacement's root is checked. One that cannot go on is kept where it is, at the
 // top of the state's directory, and its replacement is built in a directory inside that: a download in incomingDir,
-// or a replay in replayDir. Only one of the three is open at a time. A start opens the kept one, so that it goes
+// or a replay in replayDir. Only one of the three is in use at a time. A start opens the kept one, so that it goes
 // back into use if it can. Only promote deletes it.
 
 const (
@@ -176,6 +176,9 @@ func (d *OnDisk) takeOver() error {
 
 // use closes the store in use, and goes over to the one in another directory. The caller holds swap.
 func (d *OnDisk) use(dir string) error {
+	if err := d.closeEarly(); err != nil {
+		return err
+	}
 	switch d.using {
 	case dir:
 		return nil

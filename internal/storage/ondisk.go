@@ -34,10 +34,11 @@ type OnDisk struct {
 	replaying      atomic.Bool          // see ReplayBegun
 	unfit          bool                 // the state at the top is not to be opened
 	holds          holds
+	early          early
 
 	// swap is held for reading while a view is open, so that its files stay open.
 	swap     sync.RWMutex
-	dropping sync.Mutex // held by dropUnused
+	dropping sync.Mutex // held by dropUnused and ImportBeside
 	closed   bool
 	using    string // the directory of the store in use; see kept.go
 }
@@ -194,11 +195,12 @@ func (d *OnDisk) reset() error {
 func (d *OnDisk) Close() error {
 	d.swap.Lock()
 	defer d.swap.Unlock()
+	err := d.closeEarly()
 	if d.closed {
-		return nil
+		return err
 	}
 	d.closed = true
-	return d.Store().Close()
+	return errors.Join(err, d.Store().Close())
 }
 
 // Branch implements State.

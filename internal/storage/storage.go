@@ -157,6 +157,8 @@ type State interface {
 	DropIncoming() error
 	// Import is statedb's ImportVerified.
 	Import(chunk *statedb.Verified) error
+	// ImportBeside adds a chunk to a new download, for FetchBeside to go on with. It fails with ErrNoRoom if that would not fit, or there is another.
+	ImportBeside(chunk *statedb.Verified) error
 	RestartImport(height uint64) error
 	ResumeImport(attempt int) error
 	// SaveImport makes the chunks so far durable. It may be called beside any other method.

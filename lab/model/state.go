@@ -240,6 +240,9 @@ func (s *State) Aside() (statedb.Progress, bool) { return statedb.Progress{}, fa
 // KeepAside does nothing, as no snapshot will come.
 func (s *State) KeepAside() error { return nil }
 
+// ImportBeside has no room.
+func (s *State) ImportBeside(*statedb.Verified) error { return storage.ErrNoRoom }
+
 // RestartImport always fails.
 func (s *State) RestartImport(uint64) error { return errNoSnapshots }
 

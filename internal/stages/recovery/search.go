@@ -272,9 +272,6 @@ func (s *search) clearForSnapshot(height uint64) error {
 	if err := leave(); err != nil {
 		return err
 	}
-	if _, beside := s.state.Kept(); beside && !kept {
-		return nil // any download there is resumed, and has its own wait
-	}
 	return s.leaveImport(height)
 }
 

@@ -36,13 +36,14 @@ const (
 
 // skipTimer times the wait for the next block.
 type skipTimer struct {
-	timer       machine.Timer // nil unless the node is waiting, and could skip
-	whole       uint64        // the height up to which blocks were saved when it was set
-	overdue     bool          // seekTime has passed
-	expired     bool
-	sampledFrom *uint64 // the same height when the sample began; nil unless one is being taken
-	hasRoom     bool    // for a second state, since the skip became due
-	heardAt     time.Time
+	timer        machine.Timer // nil unless the node is waiting, and could skip
+	whole        uint64        // the height up to which blocks were saved when it was set
+	overdue      bool          // seekTime has passed
+	fetchedEarly bool          // in this wait
+	expired      bool
+	sampledFrom  *uint64 // the same height when the sample began; nil unless one is being taken
+	hasRoom      bool    // for a second state, since the skip became due
+	heardAt      time.Time
 }
 
 // stopSkipTimer ends the wait.
@@ -54,7 +55,7 @@ func (r *Recovery) stopSkipTimer() {
 	if k.sampledFrom != nil {
 		r.snapshot.EndSample()
 	}
-	k.timer, k.overdue, k.expired, k.sampledFrom, k.hasRoom = nil, false, false, nil, false
+	*k = skipTimer{heardAt: k.heardAt}
 }
 
 // skipRest keeps peers from having a node fetch states without end. Two in a row are free. Before each
@@ -183,6 +184,12 @@ func (r *Recovery) WatchNextBlock() {
 			r.skipRest.charge(r.loop.Now())
 		}
 		r.awaitNextBlock(whole)
+	case k.sampledFrom != nil && r.snapshot.Sampled().Unkept:
+		r.snapshot.EndSample()
+		k.sampledFrom = nil
+	case k.overdue && !k.fetchedEarly && r.mayFetchEarly(target, whole):
+		k.sampledFrom, k.fetchedEarly, r.cleanedUp = &whole, true, false
+		r.snapshot.BeginEarly(r.saver.FinalRun().Last, whole)
 	case !k.expired && !(k.overdue && r.heedsClaims() && r.allHavePruned(whole+1)):
 	case r.pace.phase == sampling:
 	case r.needsPeers() && r.cutOff():
@@ -207,6 +214,15 @@ func (r *Recovery) skipOnceIdle(target int, why string) {
 	case !r.loop.StateBusy():
 		r.skipTo(target, why)
 	}
+}
+
+// mayFetchEarly reports that the link would idle for the rest of the wait, as all peers say that they have pruned the next block.
+// The state stays in use meanwhile, so their word costs only a download, for which the node then rests as for any.
+func (r *Recovery) mayFetchEarly(target int, whole uint64) bool {
+	_, begun := r.state.Aside()
+	_, kept := r.state.Kept()
+	return target == 0 && r.pastCheckpoint() && !begun && !kept && !r.skipTimer.expired && r.pace.phase != sampling &&
+		r.allHavePruned != nil && r.allHavePruned(whole+1) && !r.isSmall() && r.rested()
 }
 
 // heedsClaims reports that the wait may end early on the peers' word. That is so only for a snapshot that has no part of

@@ -1,20 +1,24 @@
 package snapshot
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
 )
 
 // Sample is what peers have delivered of a recent final state, for a node that asked only to
-// see how fast that would come. Every chunk was proved, and none was kept.
+// see how fast that would come. Every chunk was proved.
 type Sample struct {
 	Bytes int
-	Share float64       // of the whole state, from 0 to 1
-	Took  time.Duration // until all of it had come, or the sample was ended
+	Share float64 // of the whole state, from 0 to 1
+	// Unkept says that the chunks of BeginEarly can no longer be kept.
+	Unkept bool
+	Took   time.Duration // until all of it had come, or the sample was ended
 }
 
 // sample is one that is being taken.
@@ -24,12 +28,38 @@ type sample struct {
 	minHeight uint64
 	missing   []proof.Prefix
 	answered  bool
+	keepAbove uint64 // unless zero, chunks above this height are kept; see BeginEarly
 }
 
 // BeginSample has the state asked for at a final height or later, though none is imported. A
 // snapshot gets no chunks meanwhile.
 func (s *Syncer) BeginSample(minHeight uint64) {
 	s.sample = &sample{began: s.loop.Now(), minHeight: minHeight, missing: []proof.Prefix{{}}}
+}
+
+// BeginEarly is BeginSample for a node that has a state, and will skip the block above a height unless that comes.
+// The chunks are kept beside the state, as long as they fit, and the skip goes on with them.
+func (s *Syncer) BeginEarly(minHeight, above uint64) {
+	s.BeginSample(minHeight)
+	s.sample.keepAbove = above
+}
+
+// addToSample takes a chunk that has been proved.
+func (s *Syncer) addToSample(chunk *statedb.Verified, done func(error)) {
+	p := s.sample
+	if err := p.take(chunk.Chunk, s.loop.Now()); err != nil || p.keepAbove == 0 || p.Unkept || chunk.Height <= p.keepAbove {
+		done(err)
+		return
+	}
+	var err error
+	s.loop.Do(machine.Apply, importCost(len(chunk.Entries)), func() { err = s.state.ImportBeside(chunk) }, func() {
+		if errors.Is(err, storage.ErrNoRoom) || errors.Is(err, statedb.ErrCorrupt) { // which says nothing of the state in use
+			p.Unkept = true
+		} else {
+			s.loop.Succeeded(err)
+		}
+		done(nil)
+	})
 }
 
 // BeginProbe is BeginSample for a 65,536th of the state, only to learn whether any peer has one.

@@ -406,7 +406,7 @@ func (s *Syncer) check(at chain.Ref, chunk *proof.Chunk, finish func(error)) {
 	}, func() {
 		s.loop.Succeeded(diskErr)
 		if err == nil && s.sample != nil {
-			finish(s.sample.take(chunk, s.loop.Now()))
+			s.addToSample(verified, finish)
 			return
 		}
 		if err == nil && (sample != nil || !s.wants(chunk)) {

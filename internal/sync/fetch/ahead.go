@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -17,39 +16,40 @@ const (
 	// That is well within the time for which an idle holder keeps its slot.
 	aheadTime = 20 * time.Second
 	maxAhead  = 4
+	// aheadGap is between those searches while they find holders. It is just above what a server allows.
+	aheadGap = 600 * time.Millisecond
 	// sharedHolders are wanted for those stretches together, in equal shares. It is about the slots that holders have.
 	sharedHolders = 15
 )
 
-// scarceAhead lists a missing height in each of the next stretches that has too few holders, if a search is due.
+// scarceAhead lists a missing height in each of the next stretches that has no holder, or else too few, if a search is due.
 // It also tells the peer set how soon each peer will be of use.
 func (r *round) scarceAhead() (heights []uint64) {
 	q := &r.search
-	if r.first == nil || !r.isRecent(r.first) || r.now.Before(q.nextAt) || r.now.Sub(q.listedAt) < searchGap/2 {
+	if r.first == nil || !r.isRecent(r.first) || r.now.Before(q.nextAt) || r.now.Sub(q.listedAt) < aheadGap/2 {
 		return nil
 	}
 	q.listedAt = r.now
 	stretches := r.nextStretches()
-	for _, s := range r.suppliers {
-		s.peer.UseAfter = slices.IndexFunc(stretches, func(height uint64) bool { return s.nextBlock(height) == height })
-		if s.peer.UseAfter < 0 || !q.looksAhead() {
-			s.peer.UseAfter = 0
-			if q.looksAhead() && len(s.blocks) > 0 {
-				s.peer.UseAfter = len(stretches)
-			}
-		}
-	}
+	var unheld []uint64
 	for i, height := range stretches {
-		holders := q.holdersOf(height)
-		if holders == 0 && i == 0 { // that block itself comes first
+		switch holders := q.holdersOf(height); {
+		case holders == 0 && i == 0: // that block itself comes first
 			return nil
-		}
-		if holders == 0 {
-			q.aheadAt = r.now
-		}
-		if q.looksAhead() && holders < sharedHolders/len(stretches) {
+		case holders == 0:
+			unheld, q.aheadAt = append(unheld, height), r.now
+		case holders < sharedHolders/len(stretches), i == 0 && holders < enoughHolders-1:
 			heights = append(heights, height)
 		}
+	}
+	for _, s := range r.suppliers {
+		s.peer.UseAfter = 0
+		for q.looksAhead() && len(s.blocks) > 0 && s.peer.UseAfter < len(stretches) && !s.holds(stretches[s.peer.UseAfter]) {
+			s.peer.UseAfter++
+		}
+	}
+	if len(unheld) > 0 || !q.looksAhead() {
+		return unheld
 	}
 	return heights
 }
@@ -77,7 +77,7 @@ func (r *round) nextStretches() (heights []uint64) {
 func (q *search) askAhead(heights []uint64) {
 	next := heights[0]
 	for _, height := range heights {
-		if height > q.ahead {
+		if height/stages.SliceBlocks > q.ahead/stages.SliceBlocks {
 			next = height
 			break
 		}
