@@ -435,10 +435,11 @@ func TestADownloadThatTheStateHasPassedIsNotResumedByALaterSkip(t *testing.T) {
 	n, from, tip := away(t, 100)
 	n.size = largeStateBytes
 	fetchingEarly(n, from)
-	n.serveChunk(from)
 	last := n.world.grow(tip, 100)
 	n.withheld[last.at(tip.Header.Height+1).ref()] = true
-	n.certify(last)
+	n.OfferCertificate(last.certificate())
+	n.OfferHeaders(headersOf(last.after(tip.Header.Height))...)
+	n.pass(0)
 	n.firstBlock = 0
 	n.hear(last, 15*time.Second)
 	n.wantHead(tip)
