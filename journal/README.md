@@ -76,6 +76,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [drift.md](drift.md) | When following keeps a node behind, and which worlds still break promise 5 |
 | [thin-links.md](thin-links.md) | Staying at the tip on one and a half times the chain's rate |
 | [catch-up.md](catch-up.md) | One node from genesis at a gigabit, and what held it back |
+| [returning-without-waits.md](returning-without-waits.md) | Where a return's seconds go; restarting a download in place; fetching beside the wait and beside headers; a snapshot's CPU |
 | [joining-at-scale.md](joining-at-scale.md) | Joining and restarting with the tree of 300 GB, and how to measure that without such a disk |
 | [history-compression.md](history-compression.md) | Compressed answers, and how far a peer may make them expand |
 | [reorg.md](reorg.md) | Where a deep reorg's seconds go |

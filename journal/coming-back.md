@@ -72,7 +72,8 @@ What stands in the way: the first 5 s go to headers and the first search. And a 
 
 ## What is left
 
+[Later work](returning-without-waits.md) removed more of the waits, and has the present figures.
+
 - A node that is damaged and has also been away too long still salvages first.
-- A returning node's download is lost if it is itself interrupted for longer than peers keep blocks, since there is no third directory. The old state is kept.
 - The blocks that are signed during a download take disk that the estimate of room leaves out. On a tight disk the download then pauses, and extra blocks give way only after a restart.
 - A restart in mid-skip opens the old state, and waits its 30 s again.

@@ -71,7 +71,7 @@ The second was built in ab54297b, "Check the signatures of headers and certifica
 Its tests found that the two agree on keys and nonces with parts of small order, every encoding of the small points, unreduced scalars and flipped bits.
 **It was reverted.** The library's last commit is of September 2023, so it is not well kept, and this check is the node's root of trust.
 
-Fetching the state while the headers link would hide all of that time, and was not built. Chunks would then be imported under a certificate that is not yet tied to the checkpoint, and every path of a restart would have to allow for that.
+Fetching the state while the headers link would hide all of that time, and was not built [until later](returning-without-waits.md#headers-beside-the-state), more simply. Chunks would then be imported under a certificate that is not yet tied to the checkpoint, and every path of a restart would have to allow for that.
 It would save about 3 minutes of 50 for a checkpoint that is ten days old, and nothing for a recent one.
 
 It is not simple, since the snapshot's invariant is that every imported chunk is of a final block on the checkpoint's chain. It could be built so:

@@ -1,6 +1,6 @@
 # B3771. A new node without room for two states drops its download if a block is 30 s late
 
-**Fixed.** A download that a skip could not keep is given up only after a wait as long as it would take again at 100 Mbit/s, up to an hour.
+**Fixed.** A download is now [begun again in place](../returning-without-waits.md#a-download-that-lacks-a-block), and loses nothing. The first fix, below, waited for up to an hour.
 
 ## How it showed
 
@@ -25,4 +25,4 @@ Claims again count once the wait has lasted as long as the download would.
 
 ## Tests
 
-`stages.TestADownloadWithNoRoomForAnotherOutwaitsABlockThatIsAMinuteLate`, and the case "little would be lost" of `TestASnapshotIsBegunAgainSoonOnceEveryPeerHasPrunedItsNextBlock`.
+`stages.TestADownloadWithNoRoomForAnotherOutwaitsABlockThatIsAMinuteLate` and `TestADownloadThatLacksABlockIsBegunAgainInThirtySecondsAndLosesNothing`.

@@ -16,7 +16,7 @@ const (
 	// That is well within the time for which an idle holder keeps its slot.
 	aheadTime = 20 * time.Second
 	maxAhead  = 4
-	// aheadGap is between those searches while they find holders. It is just above what a server allows.
+	// aheadGap is between those searches while blocks come. It is just above what a server allows.
 	aheadGap = 600 * time.Millisecond
 	// sharedHolders are wanted for those stretches together, in equal shares. It is about the slots that holders have.
 	sharedHolders = 15
