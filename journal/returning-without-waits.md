@@ -44,7 +44,15 @@ A joiner in scaled time that was killed after 45 s, and came back when its block
 A node may skip only after 30 s without its block, [whatever peers say](bugs/B3620-skip-on-the-peers-word.md). But it need not idle. If all say that they have pruned the block, its sample of the state begins after 10 s, and is kept in `incoming/` while the old state stays in use.
 If the block comes, the node replays and deletes that. So their word costs a download, with the usual rest after it, and never a root. Beginning before 10 s was not tried: the search for holders takes that long, and most returning nodes find one.
 
-AWAYTABLE
+The scaled return is of one server with a cap. That cap came to count packets' headers on the same day, so the old `19MB` now carries 16.9 MB/s of answers, and `21400kB` the former 19. I give both.
+
+| Cap | A join | Back, idle for 30 s | Back, with the early download |
+|---|---|---|---|
+| `19MB` | 81 to 89 s | 121 s, with the state at 113 | 102 and 104 s, with the state at 97 and 96 |
+| `21400kB` | 77 s, with the state at 68 and 70 | not run | 96 and 97 s, with the state at 86 and 87 |
+
+So it gains 16 s of the 20. The last 4 to 11 s apply 400 blocks above finality on shared cores. The node also fetches some 100 MB of final blocks above the missing one, which are of use only if that comes.
+I thought that the relay's parity took a share of the link too. Leaving the relay during a download changed the rate by nothing, and was not kept.
 
 ## Headers beside the state
 
@@ -69,7 +77,7 @@ These are simulated. The small network has 1,000 nodes and slices of a hundredth
 |---|---|---|
 | Before | 43.2 s | 59.0 s |
 | Five stretches share the slots, and the holder that is needed last goes first | 42.5 s | |
-| And stretches with no holder go first, in turn, every 0.6 s while that finds any | 37.3 s | SIMRESULT |
+| And stretches with no holder go first, in turn, every 0.6 s while that finds any | 37.3 s | 46.1 s |
 
 The second row gained little, because the current stretch's next height kept rising, and so took every turn.
 
