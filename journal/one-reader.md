@@ -79,6 +79,10 @@ I took that for the cause of a cold query's p99, and built it as "Keep a thread 
 
 Reads are slow while a block is applied, and its workers then go idle and poll often enough, which is the likely reason.
 
+One more run, on about 5 GB with a disk of 122,000 reads a second, timed 200,000 queries inside the node too. They took 0.2 ms at the median and **3.3 to 3.5 at p99**, where the caller saw 1.3 and 7.9.
+The slowest had one read, of 3 ms, which presumably waited behind a block's. The other 4.5 ms pass before the node reads a request, or in the caller, and were not divided between them.
+A runnable goroutine waited 1.6 to 1.8 ms at p99. The caller paces itself by Go's timers and counts from when a query was due, which can add a millisecond.
+
 | µs a query, by `perf` on four cores | |
 |---|---|
 | The state: its reads in the kernel; in Go | 25; 25 |
