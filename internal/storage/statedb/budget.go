@@ -68,7 +68,7 @@ const (
 )
 
 // treeBytes are what the sweep keeps the head's nodes and pages at.
-func (b budget) treeBytes() int64 { return b.bytes() / 4 * 3 }
+func (b budget) treeBytes() int64 { return b.bytes() / 16 * 13 }
 
 // mostTreeBytes leave the sweep time to catch up, before any pages are stored.
 func (b budget) mostTreeBytes() int64 { return b.versionBytes() }
@@ -80,10 +80,10 @@ func (b budget) loadedBytes() int64 { return (b.treeBytes() + b.mostTreeBytes())
 func (b budget) recentBytes() int64 { return b.treeBytes() + b.bytes()/128 }
 
 // versionBytes are for all versions. The rest is for their garbage, the workers and three small caches.
-func (b budget) versionBytes() int64 { return b.bytes() / 16 * 13 }
+func (b budget) versionBytes() int64 { return b.bytes() / 8 * 7 }
 
 // keptBytes of the heap stay when memory is given back. They have room for the tree, and for the gaps in it.
-func (b budget) keptBytes() int64 { return b.bytes() / 8 * 7 }
+func (b budget) keptBytes() int64 { return b.bytes() / 16 * 15 }
 
 func (b budget) cachedRecords() int { return max(int(b.bytes()/64)/(b.tableLeaves*leafBytes), 64) }
 
@@ -105,7 +105,7 @@ func (b budget) redoBytes() int64 { return min(max(b.bytes()/32, b.minRedoBytes)
 func (b budget) prefetchBytes() int { return int(min(b.bytes()/16, 1<<30)) }
 
 // branchBytes are for all versions while there is a branch. Beyond them it stores the pages that it changes.
-func (b budget) branchBytes() int64 { return b.bytes() / 32 * 29 }
+func (b budget) branchBytes() int64 { return b.bytes() / 32 * 31 }
 
 // spareBytes are for a window.
 func (b budget) spareBytes(root totals) int64 {
@@ -135,6 +135,16 @@ func (b budget) bucketLimit(root totals) int {
 func (b budget) sweepPerLeaf(root totals) int64 {
 	room := max(b.treeBytes()-b.fixedBytes(root), 0) / int64(leafBytes)
 	return min(max(root.extentBytes/(2*room+1), b.minSweepPerLeaf), b.maxSweepPerLeaf)
+}
+
+func (b budget) patching(v *version) patching {
+	switch {
+	case v.isBranch:
+		return longPatches
+	case b.sweepPerLeaf(v.totals) < b.maxSweepPerLeaf/4*3:
+		return shortPatches
+	}
+	return noPatches
 }
 
 // sweepDebt is how much more of the extent log is due after a pass, and so many more bytes in the value log.

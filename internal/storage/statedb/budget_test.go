@@ -28,7 +28,7 @@ func produceSome(t *testing.T, s *Store, workload *refchain.Workload, blocks, wr
 	return made
 }
 
-func TestAReorgThatWritesToMostPagesCopiesFewAndItsPatchesDoNotLast(t *testing.T) {
+func TestAReorgThatWritesToMostPagesCopiesFewAndItsPatchesAreCounted(t *testing.T) {
 	testmark.Long(t)
 	l := smallPages
 	l.extentBytes *= 2
@@ -48,8 +48,9 @@ func TestAReorgThatWritesToMostPagesCopiesFewAndItsPatchesDoNotLast(t *testing.T
 		t.Errorf("the head takes %d bytes, and %d with the branch", tree, both)
 	}
 	must(t, errors.Join(b.Commit(), s.Scrub(t.Context())))
-	if s.versions.latest().patched {
-		t.Error("upkeep has left patches")
+	s.writer.heap.collect([]*node{s.versions.latest().root})
+	if counted, taken := s.Stats().MemoryBytes, s.writer.heap.liveBytes.Load(); counted != taken {
+		t.Errorf("the head counts %d bytes, and takes %d", counted, taken)
 	}
 }
 

@@ -16,6 +16,7 @@ type edit struct {
 	block  int32 // in the window
 	source int32 // which of the pass's sources has its bytes, or logged
 	offset uint32
+	bucket uint16 // in its page, once a task has found that
 }
 
 // logged is the source of an edit whose bytes are already in the value log.

@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/tessel-network/tessel/internal/util/hugepages"
+	"github.com/tessel-network/tessel/internal/util/prefetch"
 )
 
 // heap holds the nodes and pages of versions, where Go's collector does not look. They fill most of the memory, and
@@ -68,36 +69,82 @@ func (t trees) newNode(dataBytes int) *node {
 		}
 		return n
 	}
-	from := t.stock
-	if from == nil || dataBytes > 0 {
-		from = &stock{}
-		from.fill(t.heap, length, length)
-	} else if len(from.bytes) == 0 {
-		from.fill(t.heap, minStock, maxStock)
+	from := t.stock.next(length)
+	if from.bytes == nil {
+		t.heap.mu.Lock()
+		from = t.heap.takeSpace(length, length)
+		t.heap.mu.Unlock()
 	}
-	b := from.bytes
-	clear(b[:nodeBytes]) // as bytes, since Go's collector looks at any pointer that is overwritten
-	n := (*node)(unsafe.Pointer(&b[0]))
+	clear(from.bytes[:nodeBytes]) // as bytes, since Go's collector looks at any pointer that is overwritten
+	n := (*node)(unsafe.Pointer(&from.bytes[0]))
 	if n.unit, n.memoryBytes = from.unit, int64(length)*nodeBytes; dataBytes > 0 {
-		n.data = b[nodeBytes:][:dataBytes:dataBytes]
+		n.data = from.bytes[nodeBytes:][:dataBytes:dataBytes]
 	}
-	from.unit, from.bytes = from.unit+length, b[n.memoryBytes:]
 	return n
 }
 
-// stock is room for a few inner nodes, so that a task need not take the heap's lock for each. The start of a collection voids it.
-type stock struct {
+// heapSpace is a run that has been taken.
+type heapSpace struct {
 	unit  uint32
 	bytes []byte
 }
 
-const minStock, maxStock = 4, 16
+func (h *heap) takeSpace(least, most uint32) heapSpace {
+	r := h.take(least, most)
+	return heapSpace{r.unit, h.slabs[r.unit>>h.slabBits].bytes[int64(r.unit&(1<<h.slabBits-1))*nodeBytes:][:int64(r.length)*nodeBytes]}
+}
 
-func (s *stock) fill(h *heap, least, most uint32) {
+// stock is room for the nodes of a task, which then takes the heap's lock only once, and can prefetch what it
+// will write to. The start of a collection voids it.
+type stock struct {
+	inner, sized         []heapSpace
+	innerUsed, sizedUsed int
+	lengths              []uint32 // that sized is to have
+}
+
+// So many runs of a stock are prefetched, and a run for inner nodes has up to so many.
+const stockAhead, innerRun = 3, 8
+
+func (s *stock) fill(h *heap, inner uint32) {
+	if s.innerUsed, s.sizedUsed = 0, 0; inner == 0 && len(s.lengths) == 0 {
+		return
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	r := h.take(least, most)
-	s.unit, s.bytes = r.unit, h.slabs[r.unit>>h.slabBits].bytes[int64(r.unit&(1<<h.slabBits-1))*nodeBytes:][:int64(r.length)*nodeBytes]
+	for _, length := range s.lengths {
+		s.sized = append(s.sized, h.takeSpace(length, length))
+	}
+	for inner > 0 {
+		s.inner = append(s.inner, h.takeSpace(1, min(inner, innerRun)))
+		inner -= uint32(int64(len(s.inner[len(s.inner)-1].bytes)) / nodeBytes)
+	}
+}
+
+// next returns nothing unless a node of that length was expected. The stock may be nil.
+func (s *stock) next(length uint32) (taken heapSpace) {
+	list, used := s.listFor(length)
+	if list == nil {
+		return heapSpace{}
+	}
+	from := &list[*used]
+	taken, *from = *from, heapSpace{from.unit + length, from.bytes[int64(length)*nodeBytes:]}
+	if len(from.bytes) == 0 {
+		if *used++; *used+stockAhead <= len(list) {
+			prefetch.Bytes(list[*used+stockAhead-1].bytes)
+		}
+	}
+	return taken
+}
+
+func (s *stock) listFor(length uint32) (list []heapSpace, used *int) {
+	switch {
+	case s == nil:
+	case length == 1 && s.innerUsed < len(s.inner):
+		return s.inner, &s.innerUsed
+	case s.sizedUsed < len(s.sized) && s.lengths[s.sizedUsed] == length:
+		return s.sized, &s.sizedUsed
+	}
+	return nil, nil
 }
 
 // take uses the shortest run that will do. Later slabs are used only when the earlier have none, and so they empty.
@@ -162,11 +209,11 @@ func (h *heap) sweepNext() {
 	h.swept++
 }
 
-// overdue counts how many times the allowed garbage has been made. That is from an eighth of the live bytes to all of them, as far as there is room.
+// overdue counts how many times the allowed garbage has been made. That is from a sixteenth of the live bytes to all of them, as far as there is room.
 func (h *heap) overdue(roomBytes int64) int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.newUnits / (1 + min(max(roomBytes/nodeBytes-h.liveUnits, h.liveUnits/8), h.liveUnits))
+	return h.newUnits / (1 + min(max(roomBytes/nodeBytes-h.liveUnits, h.liveUnits/16), h.liveUnits))
 }
 
 func (h *heap) awaitCollection() {

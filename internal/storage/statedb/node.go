@@ -40,9 +40,9 @@ type totals struct {
 	memoryBytes int64
 	waiting     uint32 // leaves
 	keys        count
-	stored      bool // its top is not in memory
-	patched     bool // it has patches, whose memory is counted as that of their pages
-	innerStored bool // some of its inner nodes are not in memory
+	stored      bool  // its top is not in memory
+	innerStored bool  // some of its inner nodes are not in memory
+	load        uint8 // of a page or a patch; see loadOf
 }
 
 func (n *node) isInner() bool { return n.child[0] != nil }
@@ -74,7 +74,7 @@ func (t trees) newInner(left, right *node, depth uint8) *node {
 	n.child, n.keys, n.marked = [2]*node{left, right}, min(left.keys+right.keys, many), 0b11
 	n.extentBytes, n.waiting = left.extentBytes+right.extentBytes, left.waiting+right.waiting
 	n.memoryBytes += left.memoryBytes + right.memoryBytes
-	n.patched, n.innerStored = left.patched || right.patched, left.innerStored || right.innerStored
+	n.innerStored = left.innerStored || right.innerStored
 	if below := markEvery - 1 - depth%markEvery; below > 0 {
 		n.marked = left.marked | right.marked<<(1<<below)
 	}
@@ -109,11 +109,13 @@ func (t trees) newPageNode(old page, leaves []leaf) *node {
 	if n.extentBytes > 0 || n.waiting > 0 {
 		n.oldest[extentLog] = old.extent()
 	}
-	for i, end := 0, t.logs[valueLog].end.Load(); i < len(waiting); i++ {
-		if waiting[i].size() > 0 {
-			n.oldest[valueLog] = min(n.oldest[valueLog], waiting[i].address(end))
+	oldest, valueBytes, end := uint64(noAddress), 0, t.logs[valueLog].end.Load()
+	for i := range waiting {
+		if valueBytes += waiting[i].size(); waiting[i].size() > 0 {
+			oldest = min(oldest, waiting[i].address(end))
 		}
 	}
+	n.oldest[valueLog], n.load = oldest, uint8(min(t.limits.loadOf(valueBytes), fullLoad+1))
 	return n
 }
 
@@ -156,7 +158,7 @@ func (d *disk) encode(b []byte, n *node, depth, limit uint8) []byte {
 	} else {
 		record := n.data
 		if n.isPatch() {
-			record = d.aside().unpatch(n, depth).data
+			record = d.aside().unpatch(n).data
 		}
 		if oldest[pageLog] = min(oldest[pageLog], d.logs[pageLog].end.Load()); n.isInner() {
 			record = d.encode(make([]byte, 0, 2048), n, depth, depth-depth%recordLevels+recordLevels)
@@ -196,7 +198,7 @@ func (t trees) decode(b []byte, depth uint8) (n *node, rest []byte) {
 // load returns an inner node or a page.
 func (t trees) load(n *node, depth uint8) (*node, error) {
 	if n.isPatch() {
-		return t.unpatch(n, depth), nil
+		return t.unpatch(n), nil
 	}
 	if !n.stored {
 		return n, nil

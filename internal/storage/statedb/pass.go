@@ -25,8 +25,8 @@ type pass struct {
 	prefetched                     *prefetched // may be nil
 	swept                          *sweep      // whose pages are put in the tree; may be nil
 	storeCopies                    bool        // changed pages leave memory
-	patches                        bool        // changed pages are not copied
-	bucketBytes                    int         // of the pages that are rewritten; zero is the least
+	patches                        patching
+	bucketBytes                    int // of the pages that are rewritten; zero is the least
 	hints                          hints
 	replacement                    *replacement // of a page's buckets; nil on a sound disk
 	keepUndo, keepRedo, keepSplits bool

@@ -91,7 +91,7 @@ func (w *worker) recordRedo() {
 		case s.at.Len < levels || s.swept == partOfSwept:
 			continue
 		case s.action == rewritePage || s.swept == wholeSwept:
-			changes = appendPages(changes, s.node, s.at)
+			changes = w.pass.appendPages(changes, s.node, s.at)
 		case s.action == addLeaves:
 			changes = appendWrites(changes, s)
 		}
@@ -115,22 +115,22 @@ func (w *worker) recordRedo() {
 }
 
 func appendWrites(b []byte, s *step) []byte {
-	tiles, first := s.page.buckets(), s.at.Bits
 	for i := range s.edits {
 		if e := &s.edits[i]; isLast(s.edits, i) {
-			var skipped int
-			skipped, first = tileAlong(tiles, first, e.path.bits())
-			tiles = tiles[skipped:]
-			b = append(append(b, byte(tiles[0].keys)), tiles[0].hash[:]...)
+			bucket := &s.page.buckets()[e.bucket]
+			b = append(append(b, byte(bucket.keys)), bucket.hash[:]...)
 			b = append(append(append(b, e.path[:]...), e.hash[:]...), e.place[:]...)
 		}
 	}
 	return b
 }
 
-func appendPages(b []byte, n *node, at proof.Prefix) []byte {
+func (d *disk) appendPages(b []byte, n *node, at proof.Prefix) []byte {
 	if n.isInner() {
-		return appendPages(appendPages(b, n.child[0], at.Child(0)), n.child[1], at.Child(1))
+		return d.appendPages(d.appendPages(b, n.child[0], at.Child(0)), n.child[1], at.Child(1))
+	}
+	if n.isPatch() {
+		n = d.aside().unpatch(n)
 	}
 	b = append(binary.BigEndian.AppendUint64(append(b, pageChange), at.Bits), at.Len)
 	return append(binary.BigEndian.AppendUint32(b, uint32(len(n.data))), n.data...)

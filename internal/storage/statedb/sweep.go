@@ -61,10 +61,10 @@ func (s *sweep) collect(n *node, at proof.Prefix) {
 	case n.isInner():
 		s.collect(n.child[0], at.Child(0))
 		s.collect(n.child[1], at.Child(1))
-	case n.isPatch():
-		s.collect(s.pass.unpatch(n, at.Len), at)
-	case !isMarked(at) || !s.pass.limits.maySplit(n):
-		s.pages = append(s.pages, sweptPage{at: at, old: n.detached()})
+	default:
+		if old := s.pass.unpatch(n); !isMarked(at) || !s.pass.limits.maySplit(old) {
+			s.pages = append(s.pages, sweptPage{at: at, old: old})
+		}
 	}
 }
 

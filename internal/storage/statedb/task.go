@@ -1,7 +1,6 @@
 package statedb
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -31,7 +30,9 @@ type worker struct {
 	owed    []owed
 	marks   []leaf
 	latest  []leaf
-	patched []leaf
+	merged  []leaf
+	stock   stock
+	tiles   arena // the fixed parts of pages, and what is copied of their leaves
 	space   arena
 
 	extentBytes int64         // among the wants
@@ -43,12 +44,13 @@ type worker struct {
 type step struct {
 	action  action
 	node    *node // the old one, in memory unless it is kept; and then the new one
-	old     *node // as the tree had it
 	swept   sweptPart
-	page    page // the new one, if it has only got more leaves
+	page    page // the fixed part of the old one; and then of the new one, if that has only got more leaves
 	at      proof.Prefix
 	edits   []edit
 	buckets int // how many it touches
+	added   int // leaves that begin to wait
+	patched int // leaves in the new node, if that is a patch
 	extent  int // one more than its place among the wants, if it has one
 	store   bool
 	in      *trees
@@ -102,13 +104,14 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	w.pass, w.undo, w.hints = p, undo, p.hints
 	w.circuit.reset()
 	w.space.reset()
+	w.tiles.reset()
 	w.entries, w.extentBytes = w.entries[:0], 0
 	defer w.letGo()
 	if len(edits) > 0 && p.times != nil && p.direct.Load() {
 		defer func(began time.Time) { p.times.add(w.reading, time.Since(began)) }(time.Now())
 	}
 	w.nodes, w.passing, w.stores = p.trees, p.aside(), false
-	w.nodes.stock, w.passing.scratch = new(stock), &w.space
+	w.nodes.stock, w.passing.scratch = &w.stock, &w.space
 	w.warm(n, at.Len, edits)
 	if err := w.plan(n, at, edits, &w.nodes); err != nil {
 		return outcome{}, err
@@ -124,9 +127,9 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	for _, o := range w.owed {
 		*o.to = w.hashOf(o.cell)
 	}
-	for i := 0; p.patches && i < len(w.steps); i++ {
-		if s := &w.steps[i]; s.action == addLeaves && s.node.isPatch() {
-			s.node.finishPatch(s.page, s.at.Len)
+	for i := range w.steps {
+		if s := &w.steps[i]; s.action == addLeaves {
+			s.node.finishPage(s.page.buckets())
 		}
 	}
 	for i := range w.buckets {
@@ -145,6 +148,7 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 
 // letGo empties the lists, which would otherwise keep an old tree and a window's edits alive.
 func (w *worker) letGo() {
+	w.stock.inner, w.stock.sized = emptied(w.stock.inner), emptied(w.stock.sized)
 	w.pass, w.undo, w.hints, w.wants, w.marks = nil, nil, nil, w.wants[:0], w.marks[:0]
 	w.steps, w.buckets, w.groups = emptied(w.steps), emptied(w.buckets), emptied(w.groups)
 	w.built, w.owed, w.keyed = emptied(w.built[:cap(w.built)]), emptied(w.owed), emptied(w.keyed[:cap(w.keyed)])
@@ -179,8 +183,16 @@ func (w *worker) warm(top *node, depth uint8, edits []edit) {
 			depths[i]++
 		}
 	}
-	for _, n := range slices.Compact(nodes) {
-		prefetch.Bytes(n.data)
+	for _, n := range nodes {
+		if n.isPatch() {
+			prefetch.Value(n.child[1])
+			prefetch.Bytes(n.data)
+		}
+	}
+	for i, n := range nodes {
+		if base, _, _ := n.patch(); !base.stored {
+			page(base.data).prefetchFor(base.waiting, depths[i], edits[i].path.bits())
+		}
 	}
 }
 
@@ -217,11 +229,11 @@ func (w *worker) plan(n *node, at proof.Prefix, edits []edit, in *trees) (err er
 	if store {
 		in, w.stores = &w.passing, true
 	}
-	s := step{action: joinHalves, old: n, at: at, edits: edits, store: store, in: in}
-	if n.isPatch() {
-		s.node = w.passing.unpatch(n, at.Len)
-	} else if s.node, err = in.load(n, at.Len); err != nil {
-		return err
+	s := step{action: joinHalves, node: n, at: at, edits: edits, store: store, in: in}
+	if n.stored {
+		if s.node, err = in.load(n, at.Len); err != nil {
+			return err
+		}
 	}
 	if s.node.isInner() {
 		for side, edits := range halves(edits, at) {
@@ -231,7 +243,7 @@ func (w *worker) plan(n *node, at proof.Prefix, edits []edit, in *trees) (err er
 		}
 	} else {
 		if p.swept != nil && s.node.oldest[extentLog] < p.extentFloor {
-			if next, since := p.swept.written(s.node, at); next != nil {
+			if next, since := p.swept.written(w.whole(&s), at); next != nil {
 				return w.planSwept(s, next, since)
 			}
 		}
@@ -241,48 +253,83 @@ func (w *worker) plan(n *node, at proof.Prefix, edits []edit, in *trees) (err er
 	return nil
 }
 
+// whole makes a page of a step's node, if that is a patch.
+func (w *worker) whole(s *step) *node {
+	if s.node.isPatch() {
+		s.node = w.passing.unpatch(s.node)
+	}
+	return s.node
+}
+
 func (w *worker) planPage(s *step) {
-	p, pg := w.pass, page(s.node.data)
+	p := w.pass
 	if p.replaces(s.at) {
-		s.action = rewritePage
+		s.action, s.node = rewritePage, w.whole(s)
 		return
 	}
+	leaves, load := 0, int(s.node.load)
+	for i := range s.edits {
+		if isLast(s.edits, i) {
+			leaves, load = leaves+1, load+p.limits.loadOf(s.edits[i].size())
+		}
+	}
+	mayOverflow := int(s.node.waiting)+leaves > p.limits.waitingLeaves || load > fullLoad
 	s.action = addLeaves
 	if s.node.oldest[extentLog] < p.extentFloor {
-		s.action = rewritePage
-	} else if p.limits.overflows(pg.waiting(), s.edits) {
+		s.action, s.node = rewritePage, w.whole(s)
+	} else if mayOverflow && p.limits.overflows(page(w.whole(s).data).waiting(), s.edits) {
 		s.action = rewritePage
 		p.overflowBytes.Add(s.node.extentBytes)
 	}
+	s.page = s.node.fixedPart(&w.tiles)
 	lastHashOnly := !p.window && !p.keepUndo
 	// An extent joins the batch to spare the thread a sleep, or to hold the buckets too.
 	if s.action == rewritePage && (p.direct.Load() || !lastHashOnly && len(s.edits) > 0) && w.extentBytes < p.limits.taskBytes {
-		w.wants, w.extentBytes = append(w.wants, pg.wantExtent()), w.extentBytes+s.node.extentBytes
+		w.wants, w.extentBytes = append(w.wants, s.page.wantExtent()), w.extentBytes+s.node.extentBytes
 		s.extent = len(w.wants)
 	}
 	if s.action == rewritePage && lastHashOnly {
 		return // rewriting gives that
 	}
-	tiles, first, waiting, edits := pg.buckets(), s.at.Bits, pg.waiting(), s.edits
-	for i := 0; len(edits) > 0; i++ {
-		last := lastOf(first, tiles[i].depth)
-		if edits[0].path.bits() <= last {
-			b := touchedBucket{page: pg, index: i, want: len(w.wants), first: first}
-			if first > 0 {
-				_, waiting = cutLeaves(waiting, first-1)
-			}
-			b.waiting, waiting = cutLeaves(waiting, last)
-			b.edits, edits = cutEdits(edits, last)
-			wanted := pg.wantBucket(i)
-			if b.known = w.hints.before(proof.Prefix{Bits: first, Len: tiles[i].depth}); b.known != nil {
-				wanted = want{}
-			} else if w.tryCache(&b, &tiles[i]) {
-				wanted = want{}
-			}
-			w.buckets, w.wants = append(w.buckets, b), append(w.wants, wanted)
-			s.buckets++
+	w.planBuckets(s)
+	if s.action == addLeaves && s.in.heap != nil && !mayOverflow && s.node.oldest[extentLog] != noAddress {
+		base, earlier, _ := s.node.patch()
+		if leaves = len(earlier) + newAmong(s.edits, earlier); p.patches.allows(leaves, len(base.data)) {
+			s.patched = leaves
 		}
-		first = last + 1
+	}
+}
+
+// newAmong counts the keys of some edits that have no leaf in a list.
+func newAmong(edits []edit, leaves []leaf) (keys int) {
+	for i := range edits {
+		if _, found := findLeaf(leaves, &edits[i].path); !found && isLast(edits, i) {
+			keys++
+		}
+	}
+	return keys
+}
+
+func (w *worker) planBuckets(s *step) {
+	tiles, first := s.page.buckets(), s.at.Bits
+	for i, edits := 0, s.edits; len(edits) > 0; s.buckets++ {
+		var skipped int
+		skipped, first = tileAlong(tiles[i:], first, edits[0].path.bits())
+		i += skipped
+		last := lastOf(first, tiles[i].depth)
+		w.buckets = append(w.buckets, touchedBucket{page: s.page, index: i, want: len(w.wants), first: first})
+		b := &w.buckets[len(w.buckets)-1]
+		b.waiting = s.node.waitingIn(s.at.Len, first, last, &w.tiles)
+		b.edits, edits = cutEdits(edits, last)
+		for j := range b.edits {
+			b.edits[j].bucket = uint16(i)
+		}
+		s.added += newAmong(b.edits, b.waiting)
+		wanted := want{}
+		if b.known = w.hints.before(proof.Prefix{Bits: first, Len: tiles[i].depth}); b.known == nil && !w.tryCache(b, &tiles[i]) {
+			wanted = s.page.wantBucket(i)
+		}
+		w.wants = append(w.wants, wanted)
 	}
 }
 
@@ -381,12 +428,38 @@ func (w *worker) readBuckets() (err error) {
 // A thread that has waited for the disk has lost its cache, so build fetches nodes again so many stepsAhead.
 const stepsAhead = 12
 
+func (s *step) prefetch() {
+	if prefetch.Value(s.node); s.action == addLeaves && s.patched == 0 {
+		base, _, _ := s.node.patch()
+		prefetch.Bytes(base.data)
+	}
+}
+
+// stockUp takes the memory for a task's nodes from the heap.
+func (w *worker) stockUp() {
+	inner := uint32(0)
+	w.stock.lengths = w.stock.lengths[:0]
+	for i := range w.steps {
+		switch s := &w.steps[i]; {
+		case s.in == nil || s.in.heap == nil:
+		case s.action == joinHalves:
+			inner++
+		case s.patched > 0:
+			w.stock.lengths = append(w.stock.lengths, unitsFor(s.patched*patchBytesPerLeaf))
+		case s.action == addLeaves:
+			w.stock.lengths = append(w.stock.lengths, unitsFor(len(s.page)+(int(s.node.waiting)+s.added)*leafBytes))
+		}
+	}
+	w.stock.fill(w.nodes.heap, inner)
+}
+
 // build makes the new nodes and describes their hashes.
 func (w *worker) build() (err error) {
 	buckets, groups, copied, added := w.buckets, w.groups, int64(0), int64(0)
+	w.stockUp()
 	for i := range w.steps {
 		if next := i + stepsAhead; next < len(w.steps) {
-			prefetch.Value(w.steps[next].node)
+			w.steps[next].prefetch()
 		}
 		s := &w.steps[i]
 		var b built
@@ -405,9 +478,9 @@ func (w *worker) build() (err error) {
 		case addLeaves:
 			b.node = w.withLeaves(s)
 			if s.swept == notSwept {
-				added += int64(b.node.waiting - s.node.waiting)
+				added += int64(s.added)
 			}
-			b.timeline, groups = w.describePage(s.node.data, s.page, buckets[:s.buckets], groups)
+			b.timeline, groups = w.describePage(s.page, buckets[:s.buckets], groups)
 		case rewritePage:
 			var extent []byte
 			if s.extent > 0 {
@@ -418,7 +491,7 @@ func (w *worker) build() (err error) {
 			}
 			b.first = w.given(&b.node.hash, b.node.keys)
 			if s.buckets > 0 {
-				b.timeline, groups = w.describePage(s.node.data, nil, buckets[:s.buckets], groups)
+				b.timeline, groups = w.describePage(s.page, buckets[:s.buckets], groups)
 			}
 		}
 		if w.pass.keepUndo && len(s.edits) > 0 && isMarked(s.at) {
@@ -457,41 +530,35 @@ func (w *worker) storeAgain() *node {
 
 // withLeaves copies or patches a page, with each key's last edit among its waiting leaves.
 func (w *worker) withLeaves(s *step) *node {
-	old, in := page(s.node.data), s.in
+	if s.patched > 0 {
+		return s.in.newPatch(s.node, s.edits, s.patched, s.added)
+	}
 	w.latest = w.latest[:0]
 	for i := range s.edits {
 		if isLast(s.edits, i) {
 			w.latest = append(w.latest, s.edits[i].leaf)
 		}
 	}
-	base, earlier, _ := s.old.patch()
+	base, earlier, _ := s.node.patch()
+	old := page(base.data)
 	if s.node.oldest[extentLog] == noAddress {
-		old = in.queued(old)
-	} else if w.pass.patches && in.heap != nil && 2*patchBytesPerLeaf*(len(earlier)+len(w.latest)) < len(old) {
-		in = &w.passing
+		old = s.in.queued(old)
 	}
-	n := in.newPageNode(old, w.latest)
-	if s.page = n.data; in == s.in {
-		return n
-	}
-	w.patched = overlay(w.patched[:0], earlier, w.latest)
-	return s.in.newPatch(base, n, w.patched)
+	w.merged = overlay(w.merged[:0], earlier, w.latest)
+	return s.in.newPageNode(old, w.merged)
 }
 
-// describePage uses up the first of some groups. The new page, if there is one, is owed its buckets' hashes.
-func (w *worker) describePage(old, next page, buckets []touchedBucket, groups []touchedGroup) (timeline, []touchedGroup) {
-	f, tiles, done := w.newFold(), old.buckets(), 0
+// describePage uses up the first of some groups. The page is owed its buckets' new hashes.
+func (w *worker) describePage(pg page, buckets []touchedBucket, groups []touchedGroup) (timeline, []touchedGroup) {
+	f, tiles, done := w.newFold(), pg.buckets(), 0
 	for len(buckets) > 0 {
-		b, i := &buckets[0], buckets[0].index
-		f.addTiles(tiles[done:i])
-		done = i + 1
-		t := w.describeBucket(b, &tiles[i], groups[:b.touched])
+		b, changed := &buckets[0], &tiles[buckets[0].index]
+		f.addTiles(tiles[done:b.index])
+		done = b.index + 1
+		t := w.describeBucket(b, changed, groups[:b.touched])
 		buckets, groups, b.after = buckets[1:], groups[b.touched:], w.last(t)
-		if next != nil {
-			changed := &next.buckets()[i]
-			changed.keys, w.owed = b.after.keys, append(w.owed, owed{&changed.hash, b.after})
-		}
-		f.add(t, tiles[i].depth)
+		changed.keys, w.owed = b.after.keys, append(w.owed, owed{&changed.hash, b.after})
+		f.add(t, changed.depth)
 	}
 	f.addTiles(tiles[done:])
 	return f.result(), groups

@@ -87,15 +87,18 @@ func (v *View) Get(key []byte) ([]byte, error) {
 // candidates returns a few entries, among which is that of a path if it has one.
 func (r *reader) candidates(n *node, depth uint8, p *path) (_ []byte, err error) {
 	for ; ; n, depth = n.child[p.side(int(depth))], depth+1 {
-		if n, err = r.load(n, depth); err != nil {
-			return nil, err
+		if n.stored {
+			if n, err = r.load(n, depth); err != nil {
+				return nil, err
+			}
 		}
 		if !n.isInner() {
 			break
 		}
 	}
-	pg := page(n.data)
-	i, waits := findLeaf(pg.waiting(), p)
+	base, _, _ := n.patch()
+	pg, waiting := page(base.data), n.waitingIn(depth, p.bits(), p.bits(), &r.space)
+	i, waits := findLeaf(waiting, p)
 	for _, u := range r.past {
 		if !waits && u.To >= pg.height() {
 			break
@@ -107,7 +110,7 @@ func (r *reader) candidates(n *node, depth uint8, p *path) (_ []byte, err error)
 		}
 	}
 	if waits {
-		return r.entryOf(&pg.waiting()[i])
+		return r.entryOf(&waiting[i])
 	}
 	i, first := tileAlong(pg.buckets(), p.bits()&^lastOf(0, depth), p.bits())
 	b, err := r.readBucket(pg, i, nil)

@@ -123,7 +123,7 @@ func (w *writer) suit(root totals) {
 func (w *writer) newPass(v *version, height uint64, sources [][]byte) *pass {
 	return &pass{
 		trees: w.trees, workers: w.workers, times: &w.times, sources: sources, height: height,
-		bucketBytes: w.budget.bucketLimit(v.totals), patches: v.isBranch, storeCopies: v.isBranch && w.heap.liveBytes.Load() > w.budget.branchBytes(),
+		bucketBytes: w.budget.bucketLimit(v.totals), patches: w.budget.patching(v), storeCopies: v.isBranch && w.heap.liveBytes.Load() > w.budget.branchBytes(),
 	}
 }
 
@@ -209,7 +209,7 @@ func (w *writer) concluded(v *version, p *pass, root *node, sweptBytes int64, en
 	return next
 }
 
-// growStep of stored pages are loaded between two blocks, when there is room for them again, and as many are made of patches.
+// growStep of stored pages are loaded between two blocks, when there is room for them again.
 const growStep = 4 << 20
 
 // mostLoadedAtOnce is taken before the budget is asked for again, since other nodes on the machine may be loading too.
@@ -280,10 +280,6 @@ func (w *writer) tidy(done *sweep) (next *sweep, err error) {
 		}
 		if v, err = w.loaded(v, growStep); err != nil {
 			return err
-		}
-		if v.patched {
-			v = v.withRoot(w.unpatchSome(v.root, 0, new(int64(growStep))))
-			v.copiedBytes += growStep
 		}
 		height := head.Block.Height
 		if w.speculation != nil {
