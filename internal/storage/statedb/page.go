@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"sort"
+	"math/bits"
 	"unsafe"
 
 	"github.com/tessel-network/tessel/chain"
@@ -49,6 +49,16 @@ func (p *path) compare(q *path) int {
 	return bytes.Compare(p[8:], q[8:])
 }
 
+// shared counts the leading bits that two paths have in common. It is zero if they are the same, which only damage brings about.
+func (p *path) shared(q *path) int {
+	for at := 0; at < len(p); at += 8 {
+		if differing := binary.BigEndian.Uint64(p[at:]) ^ binary.BigEndian.Uint64(q[at:]); differing != 0 {
+			return 8*at + bits.LeadingZeros64(differing)
+		}
+	}
+	return 0
+}
+
 func (p *path) equals(q *path) bool { return p.bits() == q.bits() && *p == *q }
 
 // lastOf is the highest 64 bits of a path in the subtree that starts at first.
@@ -91,7 +101,23 @@ func cutLeaves(leaves []leaf, last uint64) (upTo, rest []leaf) {
 
 // findLeaf is a binary search.
 func findLeaf(leaves []leaf, p *path) (i int, found bool) {
-	return sort.Find(len(leaves), func(i int) int { return p.compare(&leaves[i].path) })
+	i = leavesBelow(leaves, p.bits())
+	for i < len(leaves) && leaves[i].path.bits() == p.bits() {
+		if order := leaves[i].path.compare(p); order >= 0 {
+			return i, order == 0
+		}
+		i++
+	}
+	return i, false
+}
+
+// leavesBelow counts the sorted leaves whose paths begin with less than first. It has no branch to mispredict.
+func leavesBelow(leaves []leaf, first uint64) (below int) {
+	for n := len(leaves); n > 0; n /= 2 {
+		_, less := bits.Sub64(leaves[below+n/2].path.bits(), first, 0)
+		below += (n - n/2) & -int(less)
+	}
+	return below
 }
 
 // overlay appends the union of two sorted lists. Where both have a path, over wins.

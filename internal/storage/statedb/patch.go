@@ -2,7 +2,6 @@ package statedb
 
 import (
 	"encoding/binary"
-	"sort"
 	"unsafe"
 
 	"github.com/tessel-network/tessel/chain"
@@ -157,7 +156,7 @@ func (n *node) waitingIn(depth uint8, first, last uint64, space *arena) []leaf {
 		i--
 	}
 	leaves, _ = cutLeaves(leaves[i:], last)
-	more, _ = cutLeaves(more[sort.Search(len(more), func(i int) bool { return more[i].path.bits() >= first }):], last)
+	more, _ = cutLeaves(more[leavesBelow(more, first):], last)
 	if len(more) == 0 {
 		return leaves
 	}

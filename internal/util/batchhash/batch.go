@@ -42,7 +42,11 @@ func (b *Batch) Add(digest *[32]byte, message []byte) {
 		return
 	}
 	q := &b.byBlocks[blocks-1]
-	q.pad(copy(q.messages[q.n][:], message), blocks)
+	if sixteenAtOnce {
+		copyPadded(&q.messages[q.n], message, blocks)
+	} else {
+		q.pad(copy(q.messages[q.n][:], message), blocks)
+	}
 	q.push(digest, blocks)
 }
 

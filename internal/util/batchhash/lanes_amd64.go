@@ -32,3 +32,8 @@ func sumTwo(digests *[2][32]byte, messages *[2][maxBlocks * 64]byte, blocks int)
 
 //go:noescape
 func sumSixteenPairs(hashes *[32]byte, pairs *[lanes]Pair, domain uint32)
+
+// copyPadded is copy and pad without a branch. Those of copy and clear go by the length, and are often mispredicted.
+//
+//go:noescape
+func copyPadded(to *[maxBlocks * 64]byte, message []byte, blocks int)

@@ -11,3 +11,7 @@ func sumLanes(*[lanes][32]byte, *[lanes][maxBlocks * 64]byte, int, int) {
 func sumSixteenPairs(*[32]byte, *[lanes]Pair, uint32) {
 	panic("batchhash: this architecture has no AVX-512")
 }
+
+func copyPadded(*[maxBlocks * 64]byte, []byte, int) {
+	panic("batchhash: this architecture has no AVX-512")
+}

@@ -200,6 +200,37 @@ TEXT ·sumSixteenPairs(SB), 0, $576-20
 	VZEROUPPER
 	RET
 
+// PAD does one block. Z16 has the length in each byte, and Z17 the end mark. A masked load touches no other bytes.
+#define PAD(offset) \
+	VMOVDQU8   places<>+offset(SB), Z18; \
+	VPCMPUB    $1, Z16, Z18, K1;         \
+	VPCMPUB    $0, Z16, Z18, K2;         \
+	VMOVDQU8.Z offset(SI), K1, Z18;      \
+	VMOVDQU8   Z17, K2, Z18;             \
+	VMOVDQU8   Z18, offset(DI)
+
+// func copyPadded(to *[192]byte, message []byte, blocks int)
+TEXT ·copyPadded(SB), NOSPLIT, $0-40
+	MOVQ         to+0(FP), DI
+	MOVQ         message_base+8(FP), SI
+	MOVQ         message_len+16(FP), AX
+	MOVQ         blocks+32(FP), CX
+	MOVL         $0x80, DX
+	VPBROADCASTB AX, Z16
+	VPBROADCASTB DX, Z17
+	PAD(0); PAD(64); PAD(128)
+	SHLQ         $3, AX
+	BSWAPQ       AX
+	SHLQ         $6, CX
+	MOVQ         AX, -8(DI)(CX*1)
+	RET
+
+// Each of these bytes is its own offset.
+#define PLACES8(i)  DATA places<>+(8*(i))(SB)/8, $(0x0706050403020100+0x0808080808080808*(i))
+#define PLACES32(i) PLACES8(i); PLACES8(i+1); PLACES8(i+2); PLACES8(i+3)
+PLACES32(0); PLACES32(4); PLACES32(8); PLACES32(12); PLACES32(16); PLACES32(20)
+GLOBL places<>(SB), RODATA|NOPTR, $192
+
 // These interleave the low and the high halves of two registers.
 WORD4(zipLow<>, 0, 0, 16, 1, 17)
 WORD4(zipLow<>, 4, 2, 18, 3, 19)
