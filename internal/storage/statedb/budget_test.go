@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -192,4 +193,35 @@ func TestAGrantThatGrowsWhileAStateOpensSparesItsPagesBeingStoredAgain(t *testin
 		t.Errorf("opening wrote %d bytes", more)
 	}
 	must(t, errors.Join(again.Close(), s.Close()))
+}
+
+func TestAHeapThatIsFullWaitsForItsCollectorAndDoesNotGrow(t *testing.T) {
+	testmark.OnFakeClock(t, func(t *testing.T) {
+		const most = 4 << 20
+		in := trees{heap: newHeap(most)}
+		fill := func() {
+			for range most / 2 / 4096 {
+				in.newNode(4096 - int(nodeBytes))
+			}
+		}
+		fill()
+		fill()
+		in.heap.overdue(most, most)
+		time.AfterFunc(time.Second, in.heap.beginCollection(nil))
+		if fill(); in.heap.bytes() > most {
+			t.Errorf("it has grown to %d bytes", in.heap.bytes())
+		}
+	})
+}
+
+func TestTheSweepAtMostDoublesItsPaceAfterARestWithMemoryToSpare(t *testing.T) {
+	s, err := open(tinyOptions(vfs.NewMem(), 1<<30), defaultLimits)
+	must(t, err)
+	rested := totals{oldest: [treeLogs]uint64{0, 0, noAddress}, extentBytes: 8 << 30, memoryBytes: 700 << 20, waiting: 10 << 20}
+	p := s.writer.newPass(s.versions.latest(), 1, nil)
+	p.addedLeaves.Store(1)
+	if pace := s.writer.budget.sweepDebt(rested, p, 0); pace != 2*defaultLimits.minSweepPerLeaf {
+		t.Errorf("a leaf makes %d bytes due", pace)
+	}
+	must(t, s.Close())
 }

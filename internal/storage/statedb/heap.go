@@ -1,6 +1,7 @@
 package statedb
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -31,6 +32,8 @@ type heap struct {
 	// collecting is held throughout a collection, which takes the runs in taken for live.
 	collecting sync.Mutex
 	marking    bool
+	marked     sync.Cond // says that marking has ended
+	mostUnits  int64     // beyond which the heap grows only if no collection is under way
 	taken      []run
 
 	liveUnits, newUnits int64 // when the last collection began, and since
@@ -52,7 +55,9 @@ const (
 
 func newHeap(budgetBytes int64) *heap {
 	// Slab 0 is never used, so that unit 0 can mean Go's heap.
-	return &heap{slabBits: min(max(bits.Len64(uint64(budgetBytes/nodeBytes/64)), minSlabBits), maxSlabBits), slabs: make([]slab, 1)}
+	h := &heap{slabBits: min(max(bits.Len64(uint64(budgetBytes/nodeBytes/64)), minSlabBits), maxSlabBits), slabs: make([]slab, 1)}
+	h.marked.L, h.mostUnits = &h.mu, math.MaxInt64
+	return h
 }
 
 func unitsFor(dataBytes int) uint32 { return uint32((2*nodeBytes - 1 + int64(dataBytes)) / nodeBytes) }
@@ -190,10 +195,14 @@ func nextBit(words []uint64, from int, skip uint64) int {
 	return 64 * len(words)
 }
 
-// sweepNext lists the free runs of one more slab, or of a new one.
+// sweepNext lists the free runs of one more slab, or of a new one. A full heap first waits for the collection that is under way.
 func (h *heap) sweepNext() {
 	units := 1 << h.slabBits
 	if h.swept == len(h.slabs) {
+		if h.marking && h.units()+int64(units) > h.mostUnits {
+			h.marked.Wait()
+			return
+		}
 		i := 1 + slices.IndexFunc(h.slabs[1:], func(s slab) bool { return s.bytes == nil })
 		if i == 0 {
 			i, h.slabs, h.swept = len(h.slabs), append(h.slabs, slab{}), h.swept+1
@@ -210,9 +219,11 @@ func (h *heap) sweepNext() {
 }
 
 // overdue counts how many times the allowed garbage has been made. That is from a sixteenth of the live bytes to all of them, as far as there is room.
-func (h *heap) overdue(roomBytes int64) int64 {
+// It also tells the heap when it is full.
+func (h *heap) overdue(roomBytes, mostBytes int64) int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.mostUnits = mostBytes / nodeBytes
 	return h.newUnits / (1 + min(max(roomBytes/nodeBytes-h.liveUnits, h.liveUnits/16), h.liveUnits))
 }
 
@@ -251,6 +262,7 @@ func (h *heap) keepOnly(m *marks, liveUnits, spare int64) {
 	}
 	h.filled, h.swept, h.liveUnits, h.marking, h.taken = [len(h.filled)]uint64{}, 0, liveUnits, false, h.taken[:0]
 	h.liveBytes.Store(liveUnits * nodeBytes)
+	h.marked.Broadcast()
 	wanted := liveUnits + spare
 	for i, s := range h.slabs {
 		if clear(s.marked); wanted < 0 && m.bySlab[i] == nil {
@@ -329,11 +341,15 @@ func (m *marks) mark(unit, length uint32) bool {
 	return true
 }
 
-func (h *heap) bytes() (total int64) {
+func (h *heap) bytes() int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	return h.units() * nodeBytes
+}
+
+func (h *heap) units() (total int64) {
 	for _, s := range h.slabs {
-		total += int64(len(s.bytes))
+		total += int64(len(s.bytes)) / nodeBytes
 	}
 	return total
 }

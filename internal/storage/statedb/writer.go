@@ -139,7 +139,7 @@ func (w *writer) roots() []*node {
 // collect may free any tree that is not among the roots, or some to keep. With
 // beside set it waits only if that has fallen behind.
 func (w *writer) collect(beside bool, keep ...*node) {
-	overdue := w.heap.overdue(w.budget.versionBytes())
+	overdue := w.heap.overdue(w.budget.versionBytes(), w.budget.bytes())
 	if overdue == 0 {
 		return
 	}
