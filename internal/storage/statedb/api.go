@@ -87,8 +87,6 @@ type limits struct {
 	// A write hashes its group's entries, reads its bucket, and copies its page. Smaller
 	// groups take more disk, and smaller buckets and extents more memory.
 	groupEntries, groupBytes, bucketBytes, extentBytes int
-	// mostFineness is by how many times the last two may be divided; see budget.fineness.
-	mostFineness int
 	// waitingLeaves in one page are several times what the sweep usually finds there.
 	waitingLeaves int
 	// A subtree with more edits, or more to sweep, is several tasks. So is a page
@@ -109,7 +107,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	groupEntries: 4, groupBytes: 2 << 10, bucketBytes: 10 << 10, extentBytes: 160 << 10, mostFineness: 4, waitingLeaves: 384,
+	groupEntries: 4, groupBytes: 2 << 10, bucketBytes: 10 << 10, extentBytes: 160 << 10, waitingLeaves: 384,
 	taskEdits: 96, crowdEdits: 1 << 13, taskBytes: 1 << 20, residentLevels: 2 * recordLevels,
 	minFileBytes: 8 << 20, minSweepBytes: 1 << 20, minCheckpointBytes: 64 << 20, minRedoBytes: 4 << 20, tableLeaves: 64,
 	minSweepPerLeaf: 1280, maxSweepPerLeaf: 4096, manyHoles: 1 << 16,

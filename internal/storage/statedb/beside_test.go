@@ -305,7 +305,7 @@ func TestTheSweepOfASmallStateIsLateAfterAFewBlocksAndTakesShortSteps(t *testing
 	must(t, err)
 	workload := refchain.New(1, refchain.Reference)
 	produceSome(t, s, &workload, 1, 4000)
-	v, perBlock := *s.versions.latest(), fullBlockLeaves*s.writer.budget.sweepPerLeaf(s.versions.latest().totals)
+	v, perBlock := *s.versions.latest(), fullBlockLeaves*defaultLimits.minSweepPerLeaf
 	v.SweepDebt = 4 * perBlock
 	step := s.writer.planSweep(&v)
 	s.writer.endSweep(step)

@@ -130,25 +130,11 @@ func (b budget) bucketLimit(root totals) int {
 	return int(min(max(fitting, int64(b.bucketBytes)), int64(maxBucketScale*b.bucketBytes)))
 }
 
-// fineness is by how many times buckets and pages are cut smaller than usual, so that a write reads and hashes less. Pages never
-// merge, so it is only for a small state, whose tree then takes a fraction of the budget, and a size that even a far smaller one could hold.
-func (b budget) fineness(root totals) int {
-	usual, fineness := b.fixedBytes(totals{extentBytes: root.extentBytes}), 1
-	for fineness < b.mostFineness && 2*int64(fineness)*usual <= min(b.bytes()/8, 32<<20) {
-		fineness *= 2
-	}
-	return fineness
-}
-
 // sweepPerLeaf is the sweep's usual pace. If it takes n new leaves to go once round the state, the page that it is
 // about to reach has waited for all of them and the one behind it for none, so n/2 are waiting.
 func (b budget) sweepPerLeaf(root totals) int64 {
 	room := max(b.treeBytes()-b.fixedBytes(root), 0) / int64(leafBytes)
-	least := b.minSweepPerLeaf
-	if b.fineness(root) > 1 { // so fewer leaves wait in a bucket
-		least = least * 2 / 3
-	}
-	return min(max(root.extentBytes/(2*room+1), least), b.maxSweepPerLeaf)
+	return min(max(root.extentBytes/(2*room+1), b.minSweepPerLeaf), b.maxSweepPerLeaf)
 }
 
 func (b budget) patching(v *version) patching {

@@ -17,7 +17,6 @@ import (
 // smallPages give a state of a few megabytes a few hundred pages.
 var smallPages = func() limits {
 	l := defaultLimits
-	l.mostFineness = 1
 	l.bucketBytes, l.extentBytes, l.minSweepBytes, l.minSweepPerLeaf, l.maxSweepPerLeaf = 1<<10, 16<<10, 16<<10, 256, 4096
 	return l
 }()
@@ -225,23 +224,4 @@ func TestTheSweepAtMostDoublesItsPaceAfterARestWithMemoryToSpare(t *testing.T) {
 		t.Errorf("a leaf makes %d bytes due", pace)
 	}
 	must(t, s.Close())
-}
-
-func TestOnlyASmallStateWithMemoryToSpareIsCutFiner(t *testing.T) {
-	for _, c := range []struct{ stateMB, memoryMB, want int }{{100, 256, 4}, {100, 8, 1}, {1500, 8000, 2}, {4000, 8000, 1}} {
-		b := newBudget(&defaultLimits, Options{MemoryBytes: c.memoryMB << 20})
-		if got := b.fineness(totals{extentBytes: int64(c.stateMB) << 20}); got != c.want {
-			t.Errorf("%+v: it is %d", c, got)
-		}
-	}
-	s, err := open(tinyOptions(vfs.NewMem(), 256<<20), defaultLimits)
-	must(t, err)
-	workload := refchain.New(1, refchain.Reference)
-	produceSome(t, s, &workload, 1, 4000)
-	for _, p := range appendBelow(nil, s.versions.latest().root, proof.MaxPrefixBits) {
-		if p.extentBytes > int64(defaultLimits.extentBytes/3) {
-			t.Fatalf("a page has %d bytes", p.extentBytes)
-		}
-	}
-	must(t, errors.Join(s.Scrub(t.Context()), s.Close()))
 }

@@ -12,7 +12,7 @@ var modelDivisor int64 = 1
 func init() {
 	if n, _ := strconv.Atoi(modelScale); n > 1 {
 		l := &defaultLimits
-		modelDivisor, l.mostFineness = int64(n), 1
+		modelDivisor = int64(n)
 		l.bucketBytes, l.extentBytes, l.groupBytes = l.bucketBytes/n, l.extentBytes/n, min(l.groupBytes, l.bucketBytes/n/2)
 		l.minSweepPerLeaf, l.maxSweepPerLeaf = l.minSweepPerLeaf/modelDivisor, l.maxSweepPerLeaf/modelDivisor
 	}

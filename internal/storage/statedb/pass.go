@@ -27,7 +27,6 @@ type pass struct {
 	storeCopies                    bool        // changed pages leave memory
 	patches                        patching
 	bucketBytes                    int // of the pages that are rewritten; zero is the least
-	fineness                       int // likewise
 	hints                          hints
 	replacement                    *replacement // of a page's buckets; nil on a sound disk
 	keepUndo, keepRedo, keepSplits bool

@@ -57,18 +57,12 @@ type newGroup struct {
 	end      int    // the bytes of all groups up to this one, with their tiles
 }
 
-// cutLimits are those of the pages that a pass rewrites.
-func (p *pass) cutLimits() limits {
-	l, fineness := p.limits, max(p.fineness, 1)
-	l.bucketBytes, l.extentBytes = cmp.Or(p.bucketBytes, l.bucketBytes)/fineness, l.extentBytes/fineness
-	return l
-}
-
 // rewrite reads the extent unless it is given.
 func (r *rewriter) rewrite(p *pass, s *step, extent []byte) (*node, error) {
 	n, at, edits := s.node, s.at, s.edits
-	r.pass, r.limits, r.in = p, p.cutLimits(), s.in
+	r.pass, r.limits, r.in = p, p.limits, s.in
 	p.rewrote.Store(true)
+	r.limits.bucketBytes = cmp.Or(p.bucketBytes, r.limits.bucketBytes)
 	r.circuit.reset()
 	r.space.reset()
 	defer func() {

@@ -62,18 +62,18 @@ func (s *sweep) collect(n *node, at proof.Prefix) {
 		s.collect(n.child[0], at.Child(0))
 		s.collect(n.child[1], at.Child(1))
 	default:
-		if old := s.pass.unpatch(n); !isMarked(at) || !s.pass.maySplit(old) {
+		if old := s.pass.unpatch(n); !isMarked(at) || !s.pass.limits.maySplit(old) {
 			s.pages = append(s.pages, sweptPage{at: at, old: old})
 		}
 	}
 }
 
-func (p *pass) maySplit(n *node) bool {
+func (l *limits) maySplit(n *node) bool {
 	size, waiting := int(n.extentBytes), page(n.data).waiting()
 	for i := range waiting {
 		size += waiting[i].size() + indexedBytes
 	}
-	return size > p.cutLimits().extentBytes
+	return size > l.extentBytes
 }
 
 // runSweep holds no lock, and is called by one goroutine at a time. It passes over errors, which are then met under the lock.
