@@ -235,7 +235,7 @@ func (w *writer) loaded(v *version, bytes int64) (*version, error) {
 }
 
 // maxReplaying shards take about an eighth of the tree's memory beside it.
-const maxReplaying = 16
+const maxReplaying = 8
 
 // opened loads the version of a manifest. After ErrCorrupt it returns as much of it as could be read.
 func (w *writer) opened(v *version) (*version, error) {
