@@ -2,7 +2,6 @@ package statedb
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -97,9 +96,8 @@ func TestOnlyPagesLeaveMemoryAndTheirValuesAreStillReadAhead(t *testing.T) {
 		produceSome(t, s, &workload, blocks, 100)
 		head := s.versions.latest()
 		ahead := s.disk.planPrefetch(head.root, proof.Prefix{}, head.ends[extentLog]+1, 0, 1<<20)()
-		read := len(slices.DeleteFunc(ahead.values, func(v aheadValue) bool { return !v.read }))
-		if head.oldest[pageLog] == noAddress || head.innerStored || read != int(head.waiting) {
-			t.Errorf("%d blocks after a start, %d values were read ahead of %+v", blocks, read, head.totals)
+		if head.oldest[pageLog] == noAddress || head.innerStored || len(ahead.offsets) != int(head.waiting) {
+			t.Errorf("%d blocks after a start, %d values were read ahead of %+v", blocks, len(ahead.offsets), head.totals)
 		}
 		must(t, s.Close())
 	}

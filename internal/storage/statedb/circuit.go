@@ -1,8 +1,6 @@
 package statedb
 
 import (
-	"slices"
-
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/batchhash"
 	"github.com/tessel-network/tessel/proof"
@@ -16,6 +14,7 @@ type circuit struct {
 	hashes  [][32]byte                          // by gate
 	halves  [][2]cell                           // likewise, if it is a pair
 	due     [8*len(path{}) + 1][]batchhash.Pair // by level
+	levels  int
 	moments []moment
 	stack   []stacked
 }
@@ -30,8 +29,8 @@ type cell struct {
 func (c *circuit) reset() {
 	c.gates, c.moments, c.stack = 0, c.moments[:0], c.stack[:0]
 	c.newGate() // the empty subtree's, whose hash stays zero
-	for level := range c.due {
-		c.due[level] = c.due[level][:0]
+	for ; c.levels > 0; c.levels-- {
+		c.due[c.levels-1] = c.due[c.levels-1][:0]
 	}
 }
 
@@ -67,26 +66,20 @@ func (c *circuit) pair(left, right cell) cell {
 		}
 		return right
 	}
-	return c.pairAt(c.newGate(), left, right)
-}
-
-// pairAt is pair for halves with many keys between them, and a gate that is new.
-func (c *circuit) pairAt(gate uint32, left, right cell) cell {
-	level := max(left.level, right.level)
-	halves := &c.halves[gate]
-	halves[0], halves[1] = left, right
-	c.due[level] = append(c.due[level], batchhash.Pair{Digest: gate, Left: left.gate, Right: right.gate})
-	return cell{gate, many, level + 1}
+	i, level := c.newGate(), max(left.level, right.level)
+	c.halves[i][0], c.halves[i][1] = left, right
+	c.due[level] = append(c.due[level], batchhash.Pair{Digest: i, Left: left.gate, Right: right.gate})
+	c.levels = max(c.levels, int(level)+1)
+	return cell{i, many, level + 1}
 }
 
 // run does the hashing that has been described.
 func (c *circuit) run() {
-	for level := range c.due {
-		if due := c.due[level]; len(due) > 0 {
-			c.batch.SumPairs(c.hashes, proof.InnerDomain, due)
-			c.due[level] = due[:0]
-		}
+	for level, due := range c.due[:c.levels] {
+		c.batch.SumPairs(c.hashes, proof.InnerDomain, due)
+		c.due[level] = due[:0]
 	}
+	c.levels = 0
 }
 
 // hashOf is valid after run.
@@ -113,13 +106,6 @@ func (c *circuit) last(t timeline) cell {
 
 // join is pair for timelines.
 func (c *circuit) join(left, right timeline) timeline {
-	if left.from == left.to && right.from == right.to {
-		return timeline{first: c.pair(left.first, right.first)}
-	}
-	return c.joinMoments(left, right)
-}
-
-func (c *circuit) joinMoments(left, right timeline) timeline {
 	a, b := left.first, right.first
 	t := timeline{first: c.pair(a, b), from: uint32(len(c.moments))}
 	for l, r := c.moments[left.from:left.to], c.moments[right.from:right.to]; len(l)+len(r) > 0; {
@@ -159,24 +145,11 @@ func (c *circuit) subtree(keys []keyed, depth int) timeline {
 	case 1:
 		return keys[0].timeline
 	}
-	first := keys[0].path
-	fork, n := max(first.shared(keys[len(keys)-1].path), depth), 1
-	for _, k := range keys[1 : len(keys)-1] {
-		n += 1 - k.path.side(fork)
+	n := 0
+	for n < len(keys) && keys[n].path.side(depth) == 0 {
+		n++
 	}
-	t := keys[0].timeline
-	if n > 1 {
-		t = c.subtree(keys[:n], fork+1)
-	}
-	if t = c.join(t, c.subtree(keys[n:], fork+1)); fork == depth {
-		return t
-	}
-	for fork--; fork >= depth; fork-- {
-		var halves [2]timeline
-		halves[first.side(fork)] = t
-		t = c.join(halves[0], halves[1])
-	}
-	return t
+	return c.join(c.subtree(keys[:n], depth+1), c.subtree(keys[n:], depth+1))
 }
 
 type stacked struct {
@@ -196,48 +169,34 @@ func (c *circuit) newFold() fold { return fold{c, len(c.stack)} }
 func (f fold) add(t timeline, depth uint8) {
 	n := len(f.stack)
 	for ; n > f.bottom && f.stack[n-1].depth == depth; n, depth = n-1, depth-1 {
-		t = f.join(f.stack[n-1].timeline, t)
+		if left := &f.stack[n-1]; left.from == left.to && t.from == t.to {
+			t.first = f.pair(left.first, t.first)
+		} else {
+			t = f.join(left.timeline, t)
+		}
 	}
 	f.stack = append(f.stack[:n], stacked{t, depth})
 }
 
 // addTiles is add for a run of subtrees that do not change. Most of the tiles that a write meets are such.
 func (f fold) addTiles(tiles []tile) {
-	for len(tiles) > 0 {
-		tiles = f.addSomeTiles(tiles)
-	}
-}
-
-// addSomeTiles makes no call in its loop, until it meets a sibling that changes or a subtree of under two keys. It returns the rest.
-func (f fold) addSomeTiles(tiles []tile) []tile {
-	c := f.circuit
-	for int(c.gates)+2*len(tiles)+len(c.stack) > len(c.hashes) {
-		c.grow()
-	}
-	hashes, gate, stack, n := c.hashes, c.gates, slices.Grow(c.stack, len(tiles)), len(c.stack)
-	stack = stack[:cap(stack)]
+	c, stack := f.circuit, f.stack
 	for i := range tiles {
-		t := &tiles[i]
-		x, depth := cell{}, t.depth
-		if t.keys != none {
-			hashes[gate], x = t.hash, cell{gate: gate, keys: t.keys}
-			gate++
+		x, depth, n := c.given(&tiles[i].hash, tiles[i].keys), tiles[i].depth, len(stack)
+		for ; n > f.bottom && stack[n-1].depth == depth && stack[n-1].from == stack[n-1].to; n, depth = n-1, depth-1 {
+			x = c.pair(stack[n-1].first, x)
 		}
-		for ; n > f.bottom && stack[n-1].depth == depth; n, depth, gate = n-1, depth-1, gate+1 {
-			left := &stack[n-1]
-			if left.from != left.to || left.first.keys+x.keys < many {
-				c.gates, c.stack = gate, stack[:n]
-				f.add(timeline{first: x}, depth)
-				return tiles[i+1:]
-			}
-			x = c.pairAt(gate, left.first, x)
+		if stack = stack[:n]; n == cap(stack) || n > f.bottom && stack[n-1].depth == depth {
+			f.stack = stack
+			f.add(timeline{first: x}, depth)
+			stack = f.stack
+			continue
 		}
+		stack = stack[:n+1]
 		top := &stack[n]
 		top.first, top.from, top.to, top.depth = x, 0, 0, depth
-		n++
 	}
-	c.gates, c.stack = gate, stack[:n]
-	return nil
+	f.stack = stack
 }
 
 func (f fold) result() timeline {

@@ -49,16 +49,6 @@ func (p *path) compare(q *path) int {
 	return bytes.Compare(p[8:], q[8:])
 }
 
-// shared counts the leading bits that two paths have in common. It is zero if they are the same, which only damage brings about.
-func (p *path) shared(q *path) int {
-	for at := 0; at < len(p); at += 8 {
-		if differing := binary.BigEndian.Uint64(p[at:]) ^ binary.BigEndian.Uint64(q[at:]); differing != 0 {
-			return 8*at + bits.LeadingZeros64(differing)
-		}
-	}
-	return 0
-}
-
 func (p *path) equals(q *path) bool { return p.bits() == q.bits() && *p == *q }
 
 // lastOf is the highest 64 bits of a path in the subtree that starts at first.

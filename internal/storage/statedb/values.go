@@ -2,11 +2,8 @@ package statedb
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
-	"sort"
 
-	"github.com/tessel-network/tessel/internal/util/prefetch"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -46,13 +43,10 @@ func (r *valueReader) readInPlace(d *disk, c *circuit, space *arena, ahead *pref
 	for i := range leaves {
 		if l := &leaves[i]; raws[i] == nil && l.size() > 0 {
 			r.order = append(r.order, i)
-		}
-	}
-	ahead.fill(leaves, raws)
-	for n, i := range r.order {
-		if raws[i] == nil {
-			r.order[unread], r.order[n] = i, r.order[unread]
-			unread++
+			if raws[i] = ahead.find(l.address(end), l.size()); raws[i] == nil {
+				r.order[unread], r.order[len(r.order)-1] = i, r.order[unread]
+				unread++
+			}
 		}
 	}
 	slices.SortFunc(r.order[:unread], func(a, b int) int { return cmp.Compare(leaves[a].address(end), leaves[b].address(end)) })
@@ -84,37 +78,18 @@ func (r *valueReader) readInPlace(d *disk, c *circuit, space *arena, ahead *pref
 // in another block's part of the value log, but a block's part is in path order. So the entries of
 // a thousand neighbouring pages take one read for each block, and not one for each entry.
 type prefetched struct {
-	extentFloor uint64       // it is for the pages below this
-	values      []aheadValue // in path order, as the sweep wants them
-	data        []byte       // likewise
+	extentFloor uint64 // it is for the pages below this
+	offsets     map[uint64]uint32
+	data        []byte
 }
 
-// aheadValue is a leaf without its hash.
-type aheadValue struct {
-	bits   uint64
-	place  [8]byte
-	offset uint32 // in data
-	read   bool
-}
-
-// fill sets the raws of those of some sorted leaves that it has. It may be nil.
-func (p *prefetched) fill(leaves []leaf, raws [][]byte) {
-	if p == nil || len(leaves) == 0 {
-		return
-	}
-	rest := p.values[sort.Search(len(p.values), func(i int) bool { return p.values[i].bits >= leaves[0].path.bits() }):]
-	for i := range leaves {
-		l := &leaves[i]
-		for len(rest) > 0 && rest[0].bits < l.path.bits() {
-			rest = rest[1:]
-		}
-		for j := 0; j < len(rest) && rest[j].bits == l.path.bits() && raws[i] == nil; j++ {
-			if rest[j].place == l.place && rest[j].read {
-				raws[i] = p.data[rest[j].offset:][:l.size()]
-				prefetch.Bytes(raws[i])
-			}
+func (p *prefetched) find(address uint64, size int) []byte {
+	if p != nil {
+		if at, ok := p.offsets[address]; ok {
+			return p.data[at:][:size]
 		}
 	}
+	return nil
 }
 
 // prefetchOverheadBytes is the memory for an entry beside its bytes.
@@ -125,11 +100,10 @@ const usualEntryBytes = 128
 
 // prefetchPlan lists the waiting entries of the pages whose extents lie below an address.
 type prefetchPlan struct {
-	extentFloor     uint64
-	roomBytes, size int
-	values          []aheadValue
-	merged          []leaf
-	stored          []shard // that have more
+	extentFloor, logEnd uint64
+	roomBytes, size     int
+	places              []uint64 // how far each is from the log's end, and its size
+	stored              []shard  // that have more
 }
 
 func (p *prefetchPlan) collect(n *node, at proof.Prefix) {
@@ -143,15 +117,15 @@ func (p *prefetchPlan) collect(n *node, at proof.Prefix) {
 		p.collect(n.child[1], at.Child(1))
 	default:
 		base, more, _ := n.patch()
-		p.merged = overlay(p.merged[:0], page(base.data).waiting(), more)
-		p.add(p.merged)
+		p.add(page(base.data).waiting())
+		p.add(more)
 	}
 }
 
 func (p *prefetchPlan) add(leaves []leaf) {
 	for i := range leaves {
 		if l := &leaves[i]; l.size() > 0 {
-			p.values = append(p.values, aheadValue{bits: l.path.bits(), place: l.place, offset: uint32(p.size)})
+			p.places = append(p.places, (p.logEnd-l.address(p.logEnd))<<sizeBits|uint64(l.size()))
 			p.size, p.roomBytes = p.size+l.size(), p.roomBytes-l.size()-prefetchOverheadBytes
 		}
 	}
@@ -183,7 +157,7 @@ func (d *disk) loadAll(list *[]shard, visit func(*node, proof.Prefix)) {
 func (d *disk) planPrefetch(root *node, at proof.Prefix, needed uint64, moreBytes int64, memoryBytes int) (read func() *prefetched) {
 	var p prefetchPlan
 	for ; ; moreBytes = moreBytes / 3 * 2 {
-		p = prefetchPlan{extentFloor: needed + uint64(moreBytes), roomBytes: memoryBytes, values: p.values[:0]}
+		p = prefetchPlan{extentFloor: needed + uint64(moreBytes), logEnd: d.logs[valueLog].end.Load(), roomBytes: memoryBytes, places: p.places[:0]}
 		if p.collect(root, at); p.roomBytes >= 0 || moreBytes < d.limits.minSweepBytes {
 			break
 		}
@@ -193,41 +167,27 @@ func (d *disk) planPrefetch(root *node, at proof.Prefix, needed uint64, moreByte
 			p.roomBytes += int(n.waiting) * (usualEntryBytes + prefetchOverheadBytes) // as it was counted while it was stored
 			p.collect(n, at)
 		})
-		return d.prefetch(&prefetched{p.extentFloor, p.values, make([]byte, p.size)})
+		return d.prefetch(p.places, p.logEnd, p.size, p.extentFloor)
 	}
 }
 
-// prefetch reads the values in the order of the log.
-func (d *disk) prefetch(p *prefetched) *prefetched {
-	slices.SortFunc(p.values, func(a, b aheadValue) int { return cmp.Compare(a.bits, b.bits) }) // those of stored pages came last
-	end := d.logs[valueLog].end.Load()
-	wantOf := func(i uint32) want {
-		l := leaf{place: p.values[i].place}
-		return want{at: l.address(end), size: l.size()}
-	}
-	order, oldest := make([]uint64, len(p.values)), end // the top 32 bits of how far each is from the oldest, and its index
-	for i := range order {
-		oldest = min(oldest, wantOf(uint32(i)).at)
-	}
-	for i, cut := 0, max(bits.Len64(end-oldest)-32, 0); i < len(order); i++ {
-		order[i] = (wantOf(uint32(i)).at-oldest)>>cut<<32 | uint64(i)
-	}
-	slices.Sort(order)
+func (d *disk) prefetch(places []uint64, end uint64, size int, extentFloor uint64) *prefetched {
+	slices.Sort(places)
+	slices.Reverse(places)
+	p := &prefetched{extentFloor, make(map[uint64]uint32, len(places)), make([]byte, 0, size)}
 	var space arena
 	var wants []want
-	for batch := range slices.Chunk(order, 1024) {
+	for batch := range slices.Chunk(places, 1024) {
 		space.reset()
 		wants = wants[:0]
-		for _, i := range batch {
-			wants = append(wants, wantOf(uint32(i)))
+		for _, place := range batch {
+			wants = append(wants, want{at: end - place>>sizeBits, size: int(place & (1<<sizeBits - 1))})
 		}
 		if d.precedence.yield(); d.readAll(valueLog, wants, &space) != nil {
 			break
 		}
-		for n, i := range batch {
-			v := &p.values[uint32(i)]
-			copy(p.data[v.offset:], wants[n].data)
-			v.read = true
+		for _, w := range wants {
+			p.offsets[w.at], p.data = uint32(len(p.data)), append(p.data, w.data...)
 		}
 	}
 	return p
