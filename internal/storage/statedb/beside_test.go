@@ -324,3 +324,17 @@ func TestBlocksOfASmallStateDoNotWaitForAFewLateCheckpoints(t *testing.T) {
 		t.Errorf("one is due every %d blocks, and a block waited after %d", due, s.Durable().Height)
 	}
 }
+
+func TestAStepThatIsLongerThanTheStateWritesItOnce(t *testing.T) {
+	s, err := open(tinyOptions(vfs.NewMem(), 16<<20), defaultLimits)
+	must(t, err)
+	workload := refchain.New(1, refchain.Reference)
+	produceSome(t, s, &workload, 1, 1000)
+	before := s.disk.ends()[extentLog]
+	s.versions.latest().SweepDebt = 2 * defaultLimits.minSweepBytes
+	must(t, s.upkeep.sweep(t.Context()))
+	if written := int64(s.disk.ends()[extentLog] - before); written != s.Stats().LiveBytes {
+		t.Errorf("it wrote %d bytes for %d", written, s.Stats().LiveBytes)
+	}
+	must(t, s.Close())
+}

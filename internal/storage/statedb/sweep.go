@@ -189,7 +189,8 @@ func (s *sweep) written(now *node, at proof.Prefix) (next *node, since []leaf) {
 // Only a bucket that has been cut differently is read.
 func (w *worker) planSwept(s step, next *node, since []leaf) error {
 	edits, tiles, from := make([]edit, len(since)), page(s.node.data).buckets(), len(w.steps)
-	w.hints = make(hints, len(since))
+	w.hints, w.adopting = make(hints, len(since)), true
+	defer func() { w.hints, w.adopting = nil, false }()
 	for i := range since {
 		bits := since[i].path.bits()
 		index, _ := tileAlong(tiles, s.at.Bits, bits)
@@ -202,7 +203,7 @@ func (w *worker) planSwept(s step, next *node, since []leaf) error {
 		w.steps[i].swept = partOfSwept
 	}
 	top := &w.steps[len(w.steps)-1]
-	top.swept, top.at, top.store, w.hints = wholeSwept, s.at, s.store, nil
+	top.swept, top.at, top.store = wholeSwept, s.at, s.store
 	return nil
 }
 

@@ -19,6 +19,7 @@ type worker struct {
 	stores         bool
 	undo           *reverseDiff
 	hints          hints
+	adopting       bool // what the sweep has written, which is not due even if its step reached beyond the log's end
 
 	steps   []step
 	wants   []want
@@ -222,7 +223,7 @@ var nowhere node
 // plan lists the steps for a subtree, and the buckets that they need.
 func (w *worker) plan(n *node, at proof.Prefix, edits []edit, in *trees) (err error) {
 	p := w.pass
-	if len(edits) == 0 && !p.isDue(n) && !p.replaces(at) {
+	if len(edits) == 0 && (w.adopting || !p.isDue(n)) && !p.replaces(at) {
 		w.steps = append(w.steps, step{action: keepNode, node: n})
 		return nil
 	}
@@ -243,7 +244,7 @@ func (w *worker) plan(n *node, at proof.Prefix, edits []edit, in *trees) (err er
 			}
 		}
 	} else {
-		if p.swept != nil && s.node.oldest[extentLog] < p.extentFloor {
+		if p.swept != nil && w.sweeps(s.node) {
 			if next, since := p.swept.written(w.whole(&s), at); next != nil {
 				return w.planSwept(s, next, since)
 			}
@@ -253,6 +254,8 @@ func (w *worker) plan(n *node, at proof.Prefix, edits []edit, in *trees) (err er
 	w.steps = append(w.steps, s)
 	return nil
 }
+
+func (w *worker) sweeps(n *node) bool { return !w.adopting && n.oldest[extentLog] < w.pass.extentFloor }
 
 // whole makes a page of a step's node, if that is a patch.
 func (w *worker) whole(s *step) *node {
@@ -276,7 +279,7 @@ func (w *worker) planPage(s *step) {
 	}
 	mayOverflow := int(s.node.waiting)+leaves > p.limits.waitingLeaves || load > fullLoad
 	s.action = addLeaves
-	if s.node.oldest[extentLog] < p.extentFloor {
+	if w.sweeps(s.node) {
 		s.action, s.node = rewritePage, w.whole(s)
 	} else if mayOverflow && p.limits.overflows(page(w.whole(s).data).waiting(), s.edits) {
 		s.action = rewritePage
