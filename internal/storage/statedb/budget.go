@@ -152,10 +152,7 @@ func (b budget) sweepDebt(root totals, p *pass, valueBytes int64) int64 {
 	perLeaf := b.sweepPerLeaf(root)
 	// Keys that are written again and again, and a budget that has shrunk, leave more than that.
 	excess := min(max(float64(2*int64(root.waiting)*perLeaf)/float64(root.extentBytes+1), 1), 2)
-	if root.memoryBytes > b.treeBytes() { // or else there is no hurry, as after a rest with memory to spare
-		excess *= excess
-	}
-	pace := max(float64(perLeaf)*excess, min(float64(perLeaf)*(0.5+2.5*b.reserveUsed(root)), float64(b.maxSweepPerLeaf)))
+	pace := max(float64(perLeaf)*excess*excess, min(float64(perLeaf)*(0.5+2.5*b.reserveUsed(root)), float64(b.maxSweepPerLeaf)))
 	debt := max(int64(float64(p.addedLeaves.Load())*pace), valueBytes*sweepPerValueByte/modelDivisor)
 	// A page that could not wait leaves garbage in the middle of the log, which only the sweep reaches.
 	if hasMuchGarbage(root, p.logs[extentLog].end.Load()) {

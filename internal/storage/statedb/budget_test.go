@@ -211,15 +211,3 @@ func TestAHeapThatIsFullWaitsForItsCollectorAndDoesNotGrow(t *testing.T) {
 		}
 	})
 }
-
-func TestTheSweepAtMostDoublesItsPaceAfterARestWithMemoryToSpare(t *testing.T) {
-	s, err := open(tinyOptions(vfs.NewMem(), 1<<30), defaultLimits)
-	must(t, err)
-	rested := totals{oldest: [treeLogs]uint64{0, 0, noAddress}, extentBytes: 8 << 30, memoryBytes: 700 << 20, waiting: 10 << 20}
-	p := s.writer.newPass(s.versions.latest(), 1, nil)
-	p.addedLeaves.Store(1)
-	if pace := s.writer.budget.sweepDebt(rested, p, 0); pace != 2*defaultLimits.minSweepPerLeaf {
-		t.Errorf("a leaf makes %d bytes due", pace)
-	}
-	must(t, s.Close())
-}
