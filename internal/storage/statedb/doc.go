@@ -12,7 +12,7 @@
 //
 //	group   a few entries, with their hash     what a write hashes
 //	bucket  a few dozen groups, on disk        what a write reads
-//	page    the hashes of some twenty buckets  what a write copies
+//	page    the hashes of some twenty buckets  what is saved and swept together
 //
 // A page's buckets are one extent in the extent log. A block writes no bucket. Its entries go to the value log,
 // and their leaves (path, hash and address) wait in the pages. The sweep takes the oldest extents, merges what
@@ -20,7 +20,7 @@
 // leaves fit in memory (budget.go). Like all upkeep, it leaves the disk to blocks (precedence.go).
 //
 // Pages and the inner nodes above them are in memory, and are copied on write, so a version of the state is a
-// pointer. Views, branches, speculation and a checkpoint each hold their own, and a branch's is mostly patches (patch.go).
+// pointer. Views, branches, speculation and a checkpoint each hold their own. Most writes copy only a small patch of their page (patch.go).
 // What does not fit in memory is stored in the page log, and written through (node.go).
 // The store collects their garbage itself (heap.go).
 //
@@ -33,7 +33,7 @@
 // Everything is a pass (pass.go), which is cut into tasks (task.go). A task reads its buckets in one batch,
 // describes its hashing, and then does that in batches too (circuit.go). Given a window of final blocks it
 // visits each bucket once, and yields the root after every block. A long replay spills its windows to disk (spill.go).
-// A backlog above finality goes in runs (run.go). As many workers read at once as keep the disk busy (depth.go).
+// A backlog above finality goes in runs (run.go). As many threads read as keep the disk busy, two batches each (depth.go, workers.go).
 // A key that is written again and again has its siblings remembered, and then needs no read (siblings.go).
 //
 // # How it is saved

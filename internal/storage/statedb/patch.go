@@ -12,7 +12,7 @@ import (
 // data is the leaves in path order, and then what each one's bucket has become.
 //
 // A page is mostly waiting leaves, of which a write needs two or three. So a write makes a new patch, and only about
-// every eighth copies the page. That is as little memory to touch as a tree that changes in place would have, and every version stays a pointer.
+// every eighth copies the page. Every version stays a pointer. See journal/patched-pages.md.
 
 type patchedBucket struct {
 	hash  chain.Hash
