@@ -123,3 +123,8 @@ With B3740 fixed (`088b1e0d`), in turn with `345deb1d`, on seeds 7410 to 7412. O
 | After the failover, p99 | 750, 351, 240 | 552, 1,267, 448 |
 
 With CPU to spare the new build met every limit of the scenario, and its p99 of 159 ms was within twice the floor. **A starved node still waited for its roots in one run of three,** so B3740 was not the whole cause.
+
+## After the starved leader and the starved sweep were mended
+
+**The question.** Both faults were found on many machines, and mended on one, where CPU is withheld by a cgroup and no leader has dozens of real peers to feed.
+Do the cures hold under a hypervisor, at the peak, with `hosts-peak`'s 100 machines? Eleven cannot say, since their leader never queued.
