@@ -128,3 +128,21 @@ With CPU to spare the new build met every limit of the scenario, and its p99 of 
 
 **The question.** Both faults were found on many machines, and mended on one, where CPU is withheld by a cgroup and no leader has dozens of real peers to feed.
 Do the cures hold under a hypervisor, at the peak, with `hosts-peak`'s 100 machines? Eleven cannot say, since their leader never queued.
+
+`2e172054` and `1757ca8f` ran in turn, on seeds 7501 and 7502. The hypervisors withheld 12 to 16% on average, and 60 to 70% of the same seven or so machines in every run.
+
+| 13 to 31 s, ms | New | Old |
+|---|---|---|
+| Until the signer released a block | 96, 68 | 59, 56 |
+| Until half of the nodes answered | 169, 147 | 142, 131 |
+| **p99, all machines** | **3,271, 1,061** | **916, 637** |
+| the slowest 1% waited for the root | 5,516, 1,170 | 2,402, 922 |
+| their machines' CPU withheld | 66%, 59% | 63%, 62% |
+| Machines with under a quarter withheld, and the signers' | 74, 73 | 81, 83 |
+| **p99 on those** | **319, 255** | **248, 225** |
+| p99 on those after the failover, from 37 s | 666, 259 | 3,902, 416 |
+| A node's CPU in the whole run, on the calmer half, s | 68.3, 63.6 | 63.7, 60.9 |
+| Missing pairs, all on one machine | 306, 0 | 179, 0 |
+
+No promise was broken. **No leader was starved in these runs, so its cure was not put to the test.** In the first new run the near member's machine lost 35% of its CPU, and in the first old one 2%, which explains that release.
+**A machine that loses three fifths of its CPU still loses the peak**, in both builds. Its node now says why: `busy-cores`, and `lagging` in applying. The new build also took 5 to 7% more CPU.
