@@ -77,9 +77,10 @@ These are simulated. The small network has 1,000 nodes and slices of a hundredth
 |---|---|---|
 | Before | 43.2 s | 59.0 s |
 | Five stretches share the slots, and the holder that is needed last goes first | 42.5 s | |
-| And stretches with no holder go first, in turn, every 0.6 s while that finds any | 37.3 s | 46.1 s |
+| And stretches with no holder go first, in turn, every 0.6 s while blocks come | 37.3 s | 46.1 s |
 
 The second row gained little, because the current stretch's next height kept rising, and so took every turn.
+The limit is still missed, on the one seed that was run, and that run was not traced. In the small network the rate still dips to half the link while a stretch with one thin holder holds up the window.
 
 ## The CPU of taking a snapshot
 

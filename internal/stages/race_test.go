@@ -219,7 +219,7 @@ func TestADownloadThatLacksABlockIsBegunAgainInThirtySecondsAndLosesNothing(t *t
 		for _, blocksCome := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, "; the blocks come: ", blocksCome), func(t *testing.T) {
 				n, from, tip := begin(t)
-				if blocksCome {
+				if n.wantSavedHeadersNeverToFall(); blocksCome {
 					n.firstBlock = 60
 				}
 				n.serve()

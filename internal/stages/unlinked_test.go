@@ -46,6 +46,7 @@ func TestTheStateIsFetchedWhileHeadersAreLinkedButIsNotUsedBefore(t *testing.T) 
 		n.cutPower()
 	}
 	n.firstHeader, n.firstBlock = 0, 90
+	n.wantSavedHeadersNeverToFall()
 	if fetched := n.supply(from, tip, 10*time.Second); fetched > 0 || n.Status().Base != tip.at(96).ref() {
 		t.Errorf("it has fetched %d bytes again, and its base is %s", fetched, n.Status().Base)
 	}
@@ -123,4 +124,14 @@ func TestAPowerCutAnywhereInAnUnlinkedDownloadLosesNothing(t *testing.T) {
 		n.supply(from, tip, 10*time.Second)
 		n.wantState(tip)
 	}
+}
+
+func (n *node) wantSavedHeadersNeverToFall() {
+	highest := uint64(0)
+	n.Listen(stages.Listener{Changed: func() {
+		saved := n.Status().Saved.Headers
+		if highest = max(highest, saved); saved < highest {
+			n.t.Errorf("the saved headers fell from %d to %d", highest, saved)
+		}
+	}})
 }

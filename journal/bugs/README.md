@@ -796,6 +796,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3810](B3810-starved-sweep.md) | A node that was short of CPU let its sweep fall behind, and then waited for it | fixed |
 | [B3850](B3850-slow-head-holds-the-start.md) | A `--snapshot` server that dripped the file's first bytes held up the start without end | fixed |
 | [B3851](B3851-skip-resumes-a-passed-download.md) | A skip could resume a download that the state had already passed | fixed |
+| [B3852](B3852-saved-headers-fall-for-an-instant.md) | The status showed no saved header for an instant, as recovery took up a download | fixed |
 | [B3870](B3870-commits-queued-at-a-busy-leader.md) | A leader whose uplink and processors were both busy took 800 ms for each commit, and kept the lead | fixed |
 | [B3871](B3871-stuck-leader-never-stopped.md) | A member whose handover was stuck did not stop if it lost the lead, and could be elected again | fixed |
 | [B3872](B3872-fsyncs-in-a-row.md) | On a loaded disk a group stood still for over 3 s, since a commit waited for up to nine fsyncs in a row | fixed |

@@ -85,6 +85,7 @@ func (r *Recovery) watchRace() {
 		r.loop.Log.Info("the blocks that the node had missed have come, so it goes back to replaying them", "from", back.first)
 		k.won = new(back)
 		r.seek(wire.Span{})
+		r.view.Freeze()
 		r.snapshot.GiveUp()
 		r.head.Unroot()
 	}

@@ -44,6 +44,7 @@ func (s *Syncer) awaitsRecovery() bool {
 // handOver leaves a download that has been linked to recovery, once all its chunks are saved.
 func (s *Syncer) handOver() {
 	if d := s.download; s.saver.FinalRun().Last >= d.floor && len(d.importing) == 0 && d.unsaved == (unsaved{}) {
+		s.view.Freeze() // or the status would show nothing saved meanwhile
 		s.Abandon()
 		s.loop.After(0, func() {})
 	}
