@@ -30,6 +30,8 @@ The watcher checks every block that a certificate would cover, with its lists ag
 [`storm.js`](../e2e/evm/storm.js) has 200 uneven senders, half in viem and half in ethers, send 12,000 transfers and ERC-20 calls at 500 a second. Meanwhile the leader's machine is killed, three or four blocks are unwound, the next leader's geth and the provider's are killed, and a new provider joins.
 No wallet sends a transaction again once it has a hash. Each run's record is then doctored in 17 ways, all of which the judge must notice.
 
+Of 44 runs on 3 cores, one [lost transactions](bugs/B3912-overtaken-by-over-64.md). The storm has not had 30 clean runs since that fix, so it is not in CI. `.ci/evm DIR` builds its programs, and `.ci/evm DIR storm` runs it in 45 s.
+
 From the moment a transaction is due until an indexer has read its receipt, in ms as median and worst. Each column is one run, on 8 cores and a disk:
 
 | After | Before the last change below | After it |
@@ -51,6 +53,7 @@ On 3 cores, of which a starting geth takes 2 s for its KZG tables, the median is
 
 ## Wrong guesses
 
+- That geth keeps what it answers for. It does not behind a long gap, which a retry's pause can open.
 - That copying to a majority was enough. A standby whose geth restarted kept an empty pool, so [restarting all in turn lost what waited](bugs/B3911-geths-restarted-in-turn.md). It now fetches the others' pools, and is not ready until then. One that trails by over two blocks does not count as a copy.
 - That following only a longer branch of another sequencer was safe and enough. A client that derives from the parent chain may never be longer, so the signers could not go over to a settled branch. Its final block now counts too.
 

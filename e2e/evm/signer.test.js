@@ -83,6 +83,14 @@ describe('a group', () => {
     assert.equal(numbers.filter(number => number === numbers[0]).length, 8)
   })
 
+  it('loses none of a hundred transactions that overtake an earlier one of their sender', async () => {
+    const late = await sign()
+    let last
+    for (let i = 0; i < 100; i++) last = await pay()
+    await until(() => call(net.url, 'eth_sendRawTransaction', late))
+    await receipt(last)
+  })
+
   it('keeps what waits in the pool while every geth crashes in turn', async () => {
     nonce++
     const waiting = await pay() // which no block can take yet

@@ -802,6 +802,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3872](B3872-fsyncs-in-a-row.md) | On a loaded disk a group stood still for over 3 s, since a commit waited for up to nine fsyncs in a row | fixed |
 | [B3910](B3910-pool-unsaved-after-refused-unwind.md) | A signer could lose waiting transactions when finality removed blocks that a refused unwind had saved | fixed |
 | [B3911](B3911-geths-restarted-in-turn.md) | Restarting every signer's geth in turn lost the transactions that waited | fixed |
+| [B3912](B3912-overtaken-by-over-64.md) | Transactions that overtook an earlier one of their sender got hashes, and all but 64 were dropped | fixed |
 | [B3930](B3930-reorg-below-a-synced-state.md) | A geth that has synced from its peers cannot follow a reorg below the state that it fetched | open |
 | [B3950](B3950-refused-packet-ends-a-connection.md) | One packet that the machine refuses ends a QUIC connection | fixed |
 | [B3951](B3951-datagrams-from-the-wrong-address.md) | Datagrams leave from another address than was dialled | fixed |
