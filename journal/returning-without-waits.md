@@ -49,7 +49,7 @@ The scaled return is of one server with a cap. That cap came to count packets' h
 | Cap | A join | Back, idle for 30 s | Back, with the early download |
 |---|---|---|---|
 | `19MB` | 81 to 89 s | 121 s, with the state at 113 | 102 and 104 s, with the state at 97 and 96 |
-| `21400kB` | 77 s, with the state at 68 and 70 | not run | 96 and 97 s, with the state at 86 and 87 |
+| `21400kB` | 70 to 77 s, with the state at 67 to 70 | not run | 88 s alone, and 96 and 97 three at a time, with the state at 84 to 87 |
 
 So it gains 16 s of the 20. The last 4 to 11 s apply 400 blocks above finality on shared cores. The node also fetches some 100 MB of final blocks above the missing one, which are of use only if that comes.
 I thought that the relay's parity took a share of the link too. Leaving the relay during a download changed the rate by nothing, and was not kept.

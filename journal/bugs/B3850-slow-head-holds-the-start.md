@@ -4,7 +4,7 @@
 
 ## How it showed
 
-[B3625](B3625-slow-index-holds-the-start.md) had left it, and a developer (a model) showed it with a server that sent five bytes a second from the first. One byte in 29 s would have held the node for hours.
+[B3625](B3625-slow-index-holds-the-start.md) had left it, and a developer (a model) confirmed it by reading. One byte in 29 s would have held the node for hours.
 
 ## Cause
 
