@@ -1,132 +1,121 @@
 package recovery
 
 import (
-	"cmp"
-	"context"
-	"slices"
+	"time"
 
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/storage"
-	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// awaitFinalHead holds up the next search until finality has reached a damaged state, or for long enough. It then goes on
-// until something has been seen that can replace the state: the node's own blocks, a file, a peer's state, or a download that has begun.
-func (r *Recovery) awaitFinalHead(height uint64, replayable bool) {
-	k, wait := &r.repair, r.repairWait()
-	k.awaited, k.waited, k.replayable, r.verdict = height, true, replayable, damaged
-	replaying := r.state.ReplayBegun()
-	unread := replayable && !r.offline && !replaying // a block may be bad though the scrub has not found it yet
-	_, begun := r.state.Aside()
-	var expire func()
-	expire = func() {
-		switch {
-		case unread && r.loop.StateBusy():
-			k.timer = r.loop.After(wait, expire)
-		case unread:
-			var err error
-			saved := r.saver.Durable()
-			saved.Applied = r.history.Applied()
-			r.loop.DoState(machine.Cost{}, func() { err = CheckAppliedBlocks(r.loop.Context(), r.store, saved, r.state.Head()) }, func() {
-				unread, k.replayable = false, err == nil
-				expire()
-			})
-		case k.replayable || r.offline || (replaying && !begun):
-			r.stopWaiting()
-		case begun || r.snapshot.SeedReplacesState():
-			r.turnToDownload()
-		default:
-			if !k.probing {
-				k.probing = true
-				r.snapshot.BeginProbe()
-			}
-			k.timer = r.loop.After(wait, expire)
-		}
-	}
-	first := wait
-	if replaying || (begun && !replayable) { // a restart carries on with it
-		first = 0
-	}
-	k.timer = r.loop.After(first, expire)
-	r.loop.Log.Warn("the damaged state can be read only at its head, and will be repaired once that is final", "height", height, "wait_at_most", wait)
+// A state that has lost its history can be read only at its head, and a repair needs a final block. So the node waits
+// for that head to become final, for about as long as a download would take. It then goes on waiting until it has seen what
+// can replace the state: its own blocks, a file, a peer's state, or a download that has begun. See replaceUntilFinal for the rest.
+
+// A chain and a state within these are replayed in moments, and so not worth any wait.
+const (
+	quickReplayBlocks = 1000
+	quickReplayBytes  = 1 << 20
+)
+
+func (s *search) replaysInMoments() bool {
+	head := s.state.Head()
+	_, bytes := s.state.Work()
+	return s.isArchive() && head.Height <= quickReplayBlocks && bytes <= quickReplayBytes && CheckAppliedBlocks(s.ctx, s.store, s.progress, head) == nil
 }
 
-// watchSources ends that wait once a peer has shown that it has a state.
-func (r *Recovery) watchSources() {
-	if r.repair.probing && r.snapshot.ProbeIsAnswered() {
-		r.turnToDownload()
+// awaitOrReplace is for a state that can be read only at a height above finality.
+func (s *search) awaitOrReplace(height uint64) (outcome, error) {
+	if s.waited {
+		return s.replaceUntilFinal(height)
 	}
-	if r.AwaitsSource() {
-		r.snapshot.SeedReplacesState() // so that the answer is known when the wait runs out
+	return &unfinalHead{height, s.isArchive()}, nil
+}
+
+// headWait is that wait. It holds up the next search.
+type headWait struct {
+	*node
+	unfinalHead // zero unless it is under way
+	timer       machine.Timer
+	period      time.Duration
+	spent       bool // there has been one since the node last had a state
+
+	unread                     bool // its own blocks, of which one may be bad though the scrub has not found it yet
+	probing                    bool // peers are being asked to show that they have a state
+	replayBegun, downloadBegun bool // before a restart, which carries on with those
+}
+
+func (w *headWait) start(head unfinalHead) {
+	w.unfinalHead, w.period, w.spent, w.next.first = head, w.repairWait(), true, repairState
+	w.replayBegun = w.State.ReplayBegun()
+	_, w.downloadBegun = w.State.Aside()
+	w.unread = w.replayable && !w.offline && !w.replayBegun
+	first := w.period
+	if w.replayBegun || (w.downloadBegun && !w.replayable) {
+		first = 0
+	}
+	w.timer = w.Loop.After(first, w.expire)
+	w.Loop.Log.Warn("the damaged state can be read only at its head, and will be repaired once that is final", "height", w.height, "wait_at_most", w.period)
+}
+
+// expire ends the wait if something can replace the state, and otherwise looks again a period later.
+func (w *headWait) expire() {
+	switch {
+	case w.unread && w.Loop.StateBusy():
+		w.timer = w.Loop.After(w.period, w.expire)
+	case w.unread:
+		var err error
+		d := w.disk()
+		d.progress.Applied = d.applied
+		w.Loop.DoState(machine.Cost{}, func() { err = CheckAppliedBlocks(d.ctx, d.store, d.progress, d.state.Head()) }, func() {
+			w.unread, w.replayable = false, err == nil
+			w.expire()
+		})
+	case w.replayable || w.offline || (w.replayBegun && !w.downloadBegun):
+		w.stop()
+	case w.downloadBegun || w.snapshot.SeedReplacesState():
+		w.turnToDownload()
+	default:
+		if !w.probing {
+			w.probing = true
+			w.snapshot.BeginProbe()
+		}
+		w.timer = w.Loop.After(w.period, w.expire)
+	}
+}
+
+// watch ends the wait once a peer has shown that it has a state.
+func (w *headWait) watch() {
+	if w.probing && w.snapshot.ProbeIsAnswered() {
+		w.turnToDownload()
+	}
+	if w.lacksSource() {
+		w.snapshot.SeedReplacesState() // so that the answer is known when the wait runs out
 	}
 }
 
 // turnToDownload ends the wait, and leaves the next search no option of a replay.
-func (r *Recovery) turnToDownload() {
-	r.stopWaiting()
-	r.snapshot.GiveUpRefill()
+func (w *headWait) turnToDownload() {
+	w.stop()
+	w.snapshot.GiveUpRefill()
 }
 
-func (r *Recovery) stopWaiting() {
-	k := &r.repair
-	if k.timer != nil {
-		k.timer.Stop()
+func (w *headWait) stop() {
+	if w.timer != nil {
+		w.timer.Stop()
 	}
-	if k.probing {
-		r.snapshot.EndSample()
+	if w.probing {
+		w.snapshot.EndSample()
 	}
-	k.awaited, k.timer, k.probing = 0, nil, false
+	w.height, w.timer, w.probing = 0, nil, false
 }
 
-// AwaitsFinalHead reports that the wait of awaitFinalHead is under way.
-func (r *Recovery) AwaitsFinalHead() bool { return r.repair.awaited > 0 && !r.loop.Stopped() }
+func (w *headWait) underWay() bool { return w.height > 0 && !w.Loop.Stopped() }
+
+func (w *headWait) lacksSource() bool {
+	return w.underWay() && !w.replayable && !w.offline && (w.cutOff() || w.probing)
+}
+
+// AwaitsFinalHead reports that a damaged state waits for its head to become final.
+func (r *Recovery) AwaitsFinalHead() bool { return r.headWait.underWay() }
 
 // AwaitsSource reports that this wait may well go on, unless a seed can replace the state.
-func (r *Recovery) AwaitsSource() bool {
-	return r.AwaitsFinalHead() && !r.repair.replayable && !r.offline && (r.cutOff() || r.repair.probing)
-}
-
-// CheckAppliedBlocks reads every block from block 1 to the last head, final or not, and fails at one that is not whole.
-// The saved record of that head may lag behind the state's own, which counts if the store knows its block.
-// The final blocks below the state count in any case, as the record may have been lost with them.
-func CheckAppliedBlocks(ctx context.Context, store storage.Store, p blockstore.Progress, stateHead chain.Ref) error {
-	final, tip := min(max(p.Applied, stateHead.Height), p.Final[0].Last), p.Checked
-	if stateHead.Height > final && stateHead.Height >= tip.Height {
-		entries, err := store.Entries(stateHead.Height, stateHead.Height)
-		if err != nil {
-			return err
-		}
-		if slices.ContainsFunc(entries, func(e blockstore.Entry) bool { return e.Header.Ref() == stateHead }) {
-			tip = stateHead
-		}
-	}
-	if err := checkBlocksAbove(ctx, store, tip, final); err != nil {
-		return err
-	}
-	return storage.CheckFinalBlocks(ctx, store, p.Final[0], 1, final)
-}
-
-// checkBlocksAbove reads the blocks of a tip's chain that are above a height, and fails at one that is not whole.
-func checkBlocksAbove(ctx context.Context, store storage.Store, tip chain.Ref, height uint64) error {
-	_, err := walkDown(ctx, store, tip, height, func(e blockstore.Entry) error {
-		_, err := storage.ReadBlock(store, e.Header, blockstore.Payload)
-		return err
-	})
-	return err
-}
-
-// walkDown visits the saved headers of a tip's chain that are above a height, and names the block below them.
-func walkDown(ctx context.Context, store storage.Store, tip chain.Ref, height uint64, visit func(blockstore.Entry) error) (chain.Ref, error) {
-	for tip.Height > height {
-		line, err := storage.ReadLine(store, tip, max(height, tip.Height-min(tip.Height, scanHeights))+1)
-		for i := 0; i < len(line) && err == nil; i++ {
-			err = visit(line[i])
-		}
-		if err = cmp.Or(err, ctx.Err()); err != nil {
-			return tip, err
-		}
-		tip = line[0].Header.ParentRef()
-	}
-	return tip, nil
-}
+func (r *Recovery) AwaitsSource() bool { return r.headWait.lacksSource() }

@@ -17,20 +17,20 @@ const maxWrittenBytes, keyOverheadBytes = 8 << 20, 64
 
 // keepLosingBlocks has the store keep the blocks that finality rules out, for as long as a state may need them to leave their branch.
 func (r *Recovery) keepLosingBlocks() {
-	tip, kept := r.state.Kept()
-	if !kept && (!r.head.HasState() || r.head.Applied().Dead()) {
-		tip = r.state.Head()
+	tip, kept := r.State.Kept()
+	if !kept && (!r.Head.HasState() || r.Head.Applied().Dead()) {
+		tip = r.State.Head()
 	}
 	if tip.Hash == (chain.Hash{}) || tip.Height == 0 {
-		r.saver.Spare(nil)
+		r.Saver.Spare(nil)
 		return
 	}
-	r.saver.Spare(func(discards []chain.Ref) (spared []chain.Ref) {
+	r.Saver.Spare(func(discards []chain.Ref) (spared []chain.Ref) {
 		lowest, doomed := tip.Height, map[chain.Ref]bool{}
 		for _, block := range discards {
 			lowest, doomed[block] = min(lowest, block.Height), true
 		}
-		_, _ = walkDown(r.loop.Context(), r.store, tip, lowest-1, func(e blockstore.Entry) error { // beyond a lost header they are of no use
+		_, _ = walkDown(r.Loop.Context(), r.Store, tip, lowest-1, func(e blockstore.Entry) error { // beyond a lost header they are of no use
 			if doomed[e.Header.Ref()] {
 				spared = append(spared, e.Header.Ref())
 			}
@@ -42,16 +42,16 @@ func (r *Recovery) keepLosingBlocks() {
 
 // discardLosingBlocks takes up the deletions that an earlier run had put off.
 func (r *Recovery) discardLosingBlocks() {
-	run := r.saver.FinalRun()
-	at, err := walkDown(r.loop.Context(), r.store, r.state.Head(), run.Last, func(blockstore.Entry) error { return nil })
+	run := r.Saver.FinalRun()
+	at, err := walkDown(r.Loop.Context(), r.Store, r.State.Head(), run.Last, func(blockstore.Entry) error { return nil })
 	for err == nil && at.Height > run.First && at != run.End() {
 		var own, final []blockstore.Entry
-		if final, err = storage.ReadFinal(r.store, run, at.Height, at.Height); err != nil || final[0].Header.Ref() == at {
+		if final, err = storage.ReadFinal(r.Store, run, at.Height, at.Height); err != nil || final[0].Header.Ref() == at {
 			return
 		}
-		if own, err = storage.ReadLine(r.store, at, at.Height); err == nil {
-			r.saver.Discard(at)
-			r.saver.SaveProgress() // as deletions alone wait for some other commit
+		if own, err = storage.ReadLine(r.Store, at, at.Height); err == nil {
+			r.Saver.Discard(at)
+			r.Saver.SaveProgress() // as deletions alone wait for some other commit
 			at = own[0].Header.ParentRef()
 		}
 	}
@@ -59,14 +59,14 @@ func (r *Recovery) discardLosingBlocks() {
 
 // findFork walks from the state's head down to the final chain. It returns nil unless finality has
 // ruled that head out, and also if a block on the way is gone, or they have written too much.
-func (s *search) findFork() (*chain.Header, *statedb.Fork, error) {
-	written, bytes, run := map[string]bool{}, 0, s.progress.Final[0]
-	if below, err := walkDown(s.ctx, s.store, s.state.Head(), run.Last, func(blockstore.Entry) error { return nil }); err == nil && below.Hash == run.Hash {
+func (d *disk) findFork() (*chain.Header, *statedb.Fork, error) {
+	written, bytes, run := map[string]bool{}, 0, d.final()
+	if below, err := d.belowUnfinal(); err == nil && below.Hash == run.Hash {
 		return nil, nil, nil // without reading any diff
 	}
-	for at := s.state.Head(); at.Hash != run.Hash && at.Height >= max(s.state.Oldest(), run.First, 1) && bytes <= maxWrittenBytes; {
+	for at := d.state.Head(); at.Hash != run.Hash && at.Height >= max(d.state.Oldest(), run.First, 1) && bytes <= maxWrittenBytes; {
 		if at.Height < run.Last {
-			final, err := s.finalHeader(at.Height)
+			final, err := d.finalHeader(at.Height)
 			if err != nil {
 				return nil, nil, err
 			}
@@ -74,8 +74,8 @@ func (s *search) findFork() (*chain.Header, *statedb.Fork, error) {
 				return final, &statedb.Fork{Height: at.Height, Root: final.StateRoot, Written: written}, nil
 			}
 		}
-		b, err := s.losingBlock(at)
-		if err = cmp.Or(err, s.ctx.Err()); b == nil || err != nil {
+		b, err := d.losingBlock(at)
+		if err = cmp.Or(err, d.ctx.Err()); b == nil || err != nil {
 			return nil, nil, err
 		}
 		for w := range b.Diff.Writes() {
@@ -89,15 +89,15 @@ func (s *search) findFork() (*chain.Header, *statedb.Fork, error) {
 }
 
 // losingBlock reads the header and the diff of a block that finality may have discarded. It returns nil if either is gone.
-func (s *search) losingBlock(at chain.Ref) (b *chain.Block, _ error) {
-	line, err := storage.ReadLine(s.store, at, at.Height)
+func (d *disk) losingBlock(at chain.Ref) (b *chain.Block, _ error) {
+	line, err := storage.ReadLine(d.store, at, at.Height)
 	if err == nil {
-		b, err = storage.ReadBlock(s.store, line[0].Header, blockstore.Diff)
+		b, err = storage.ReadBlock(d.store, line[0].Header, blockstore.Diff)
 	}
 	if storage.IsDamage(err) {
 		b = new(chain.Block)
-		if b.Header, err = s.store.DiscardedHeader(at); err == nil {
-			b.Diff, err = s.store.DiscardedDiff(at)
+		if b.Header, err = d.store.DiscardedHeader(at); err == nil {
+			b.Diff, err = d.store.DiscardedDiff(at)
 		}
 	}
 	switch {

@@ -54,6 +54,7 @@ const (
 
 // pace measures how fast the blocks come that the node is waiting for.
 type pace struct {
+	*node
 	phase   pacePhase
 	timer   machine.Timer
 	expired bool
@@ -73,47 +74,46 @@ type rate struct{ blocks, bytes, signed float64 }
 // crowdsOutBlocks reports that the node's own sample may be why no block comes.
 func (p *pace) crowdsOutBlocks() bool { return p.phase == sampling || p.phase == draining }
 
-func (r *Recovery) enter(phase pacePhase, d time.Duration) {
-	p := &r.pace
+func (p *pace) enter(phase pacePhase, d time.Duration) {
 	p.phase, p.expired = phase, false
-	p.timer = r.loop.After(d, func() { p.expired = true })
+	p.timer = p.Loop.After(d, func() { p.expired = true })
 }
 
-func (r *Recovery) stopPacing() {
-	if p := &r.pace; p.phase != notPacing {
+func (p *pace) stop() {
+	if p.phase != notPacing {
 		p.timer.Stop()
 		if p.phase == sampling {
-			r.snapshot.EndSample()
+			p.snapshot.EndSample()
 		}
-		*p = pace{samples: p.samples}
+		*p = pace{node: p.node, samples: p.samples}
 	}
 }
 
 // lacking is how many blocks the node needs from its peers to reach its goal, if it could skip to a run instead.
-func (r *Recovery) lacking(target int) uint64 {
-	whole, goal := r.saver.WholeHeight(), uint64(0)
+func (p *pace) lacking(target int) uint64 {
+	whole, goal := p.Saver.WholeHeight(), uint64(0)
 	switch {
 	case target < 0:
-	case r.head.HasState():
-		goal = r.finality.Runs()[target].Last
-	case r.snapshot.Fetched(): // until then, its chunks share the link with its blocks
-		goal = r.snapshot.Height()
+	case p.Head.HasState():
+		goal = p.finality.Runs()[target].Last
+	case p.snapshot.Fetched(): // until then, its chunks share the link with its blocks
+		goal = p.snapshot.Height()
 	}
 	return goal - min(goal, whole)
 }
 
-// watchPace moves through the phases, and sets outrun if the node should skip to a run.
-func (r *Recovery) watchPace(target int) {
-	p, lacking := &r.pace, r.lacking(target)
+// watch moves through the phases, and sets outrun if the node should skip to a run. The link is free unless another sample is being taken.
+func (p *pace) watch(target int, linkIsFree bool, rest *skipRest) {
+	lacking := p.lacking(target)
 	if lacking <= nearBlocks {
-		r.stopPacing()
+		p.stop()
 		p.samples = 0
 		return
 	}
 	// The pace says nothing about peers if the node itself has held the download up.
-	if p.phase <= measuring && (r.saver.Busy() || r.window.Exhausted()) {
-		if p.heldUp = true; !r.backlogOutweighs(lacking, 0) {
-			r.stopPacing()
+	if p.phase <= measuring && (p.Saver.Busy() || p.Window.Exhausted()) {
+		if p.heldUp = true; !p.backlogOutweighs(lacking, 0) {
+			p.stop()
 			return
 		}
 	}
@@ -122,64 +122,72 @@ func (r *Recovery) watchPace(target int) {
 	}
 	switch p.phase {
 	case measuring:
-		if r.endPeriod(); !r.cutOff() && r.skipTimer.sampledFrom == nil && r.worthASample(lacking) && r.rested() {
-			r.snapshot.BeginSample(r.finality.Runs()[target].Last)
-			p.from = r.lastWhole()
-			r.enter(sampling, sampleTime)
+		if p.endPeriod(); !p.cutOff() && linkIsFree && p.worthASample(lacking) && rest.isOver() {
+			p.snapshot.BeginSample(p.finality.Runs()[target].Last)
+			p.from = p.lastWhole()
+			p.enter(sampling, sampleTime)
 			return
 		}
 	case sampling:
-		if s, to := r.snapshot.EndSample(), r.lastWhole(); p.isLosing() {
+		if s, to := p.snapshot.EndSample(), p.lastWhole(); p.isLosing() {
 			p.outrun = outruns(s, to.BytesSince(p.from), p.blocks, lacking)
 		} else {
-			p.outrun = isQuicker(s, to.Height-min(to.Height, p.from.Height), lacking) && r.backlogOutweighs(lacking, float64(s.Bytes)/s.Share)
+			p.outrun = isQuicker(s, to.Height-min(to.Height, p.from.Height), lacking) && p.backlogOutweighs(lacking, float64(s.Bytes)/s.Share)
 		}
 		if !p.outrun {
 			p.samples++
-			r.enter(draining, skipTimeout)
+			p.enter(draining, skipTimeout)
 		}
 		return
 	}
-	p.began, p.from, p.heldUp = r.loop.Now(), r.lastWhole(), false
+	p.began, p.from, p.heldUp = p.Loop.Now(), p.lastWhole(), false
 	backoffs := p.samples
-	if r.history.IsArchive() {
+	if p.history.IsArchive() {
 		backoffs += archiveBackoffs
 	}
-	r.enter(measuring, leastPeriod<<min(backoffs, maxBackoffs))
+	p.enter(measuring, leastPeriod<<min(backoffs, maxBackoffs))
 }
 
 // backlogOutweighs reports that so many blocks are larger than the node's state, and than a size that a sample has shown.
 // It is false for a node that would have to fetch them all the same, or that keeps their states.
-func (r *Recovery) backlogOutweighs(blocks uint64, sampledBytes float64) bool {
-	if !r.head.HasState() || r.history.IsArchive() || r.applier.KeepsHistory() {
+func (p *pace) backlogOutweighs(blocks uint64, sampledBytes float64) bool {
+	if !p.Head.HasState() || p.history.IsArchive() || p.applier.KeepsHistory() {
 		return false
 	}
-	_, own := r.state.Work()
-	return float64(blocks)*r.meanBlockBytes() > max(float64(own), sampledBytes, leastBacklogBytes)
+	_, own := p.State.Work()
+	return float64(blocks)*p.meanBlockBytes() > max(float64(own), sampledBytes, leastBacklogBytes)
 }
 
-func (r *Recovery) lastWhole() *blocktree.Node { return r.tree.BestAt(r.saver.WholeHeight()) }
+func (n *node) lastWhole() *blocktree.Node { return n.Tree.BestAt(n.Saver.WholeHeight()) }
+
+// meanBlockBytes is of the blocks that the node lacks, as far as their headers are in memory.
+func (n *node) meanBlockBytes() float64 {
+	from, to := n.lastWhole(), n.Tree.Best()
+	if from == nil || to.Height <= from.Height {
+		return blocktree.UsualBlockBytes
+	}
+	return float64(to.BytesSince(from)) / float64(to.Height-from.Height)
+}
 
 // isLosing reports that peers sent the blocks of the last period hardly faster than they were signed.
 func (p *pace) isLosing() bool { return !p.heldUp && p.blocks.signed < gainingPace }
 
 // worthASample leaves it to the wait for the next block if peers have sent none.
-func (r *Recovery) worthASample(lacking uint64) bool {
-	p := &r.pace
+func (p *pace) worthASample(lacking uint64) bool {
 	if (p.blocks.blocks == 0 && !p.heldUp) || float64(lacking) < p.blocks.blocks*leastGain.Seconds() {
 		return false
 	}
-	return p.isLosing() || r.backlogOutweighs(lacking, 0)
+	return p.isLosing() || p.backlogOutweighs(lacking, 0)
 }
 
 // endPeriod notes what has come in it.
-func (r *Recovery) endPeriod() {
-	p, to := &r.pace, r.lastWhole()
+func (p *pace) endPeriod() {
+	to := p.lastWhole()
 	if to.Height <= p.from.Height {
 		p.blocks = rate{}
 		return
 	}
-	seconds := r.loop.Now().Sub(p.began).Seconds()
+	seconds := p.Loop.Now().Sub(p.began).Seconds()
 	signed := float64(to.TimeMs-min(to.TimeMs, p.from.TimeMs)) / 1000
 	p.blocks = rate{float64(to.Height-p.from.Height) / seconds, float64(to.BytesSince(p.from)) / seconds, signed / seconds}
 }

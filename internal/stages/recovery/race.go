@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -18,10 +17,10 @@ const replayCost = 2
 
 // race is between a download and the blocks that lead up to it.
 type race struct {
+	*node
 	kept       way       // to the state that a skip has kept; zero if there is none to go back to
 	blockBytes float64   // the mean of the blocks that were missed; zero until it is known
 	sought     wire.Span // the heights that are being asked for, or zero
-	won        *way      // by the blocks, and the next search is to go back
 }
 
 // way leads back to what the node had before a skip.
@@ -31,47 +30,48 @@ type way struct {
 	attempt *int    // its index, if it is a former attempt of the download in use
 }
 
-// beginRace is called as a skip begins. A later skip, of that one's snapshot, leaves the way to the kept state as it is.
-func (r *Recovery) beginRace(target int, whole uint64) {
+// take goes back that way on disk.
+func (w *way) take(st storage.State) error {
+	if w.attempt == nil {
+		return st.TakeBack()
+	}
+	if _, importing := st.Importing(); !importing {
+		return nil
+	}
+	return st.ResumeImport(*w.attempt)
+}
+
+// begin is called as a skip begins. A later skip, of that one's snapshot, leaves the way to the kept state as it is.
+func (r *race) begin(target int, whole uint64) {
 	r.seek(wire.Span{})
-	if _, kept := r.state.Kept(); kept && target == 0 {
+	if _, kept := r.State.Kept(); kept && target == 0 {
 		return
 	}
-	r.race = race{}
+	r.kept, r.blockBytes, r.next.back = way{}, 0, nil
 	if target > 0 || r.finality.Lost() != nil { // no saved headers lead from there
 		return
 	}
-	r.race = race{kept: way{first: whole + 1, share: 1}, blockBytes: r.meanBlockBytes()}
+	r.kept, r.blockBytes = way{first: whole + 1, share: 1}, r.meanBlockBytes()
 	if r.snapshot.Active() {
-		r.race.kept.share = r.snapshot.Share()
+		r.kept.share = r.snapshot.Share()
 	}
 }
 
 // seek stops asking for blocks, unless they are these.
-func (r *Recovery) seek(blocks wire.Span) {
-	if blocks != r.race.sought {
-		r.repairer.EndBacklog()
-		r.race.sought = blocks
+func (r *race) seek(blocks wire.Span) {
+	if blocks != r.sought {
+		r.history.Repairer().EndBacklog()
+		r.sought = blocks
 	}
 }
 
-// meanBlockBytes is of the blocks that the node lacks, as far as their headers are in memory.
-func (r *Recovery) meanBlockBytes() float64 {
-	from, to := r.lastWhole(), r.tree.Best()
-	if from == nil || to.Height <= from.Height {
-		return blocktree.UsualBlockBytes
-	}
-	return float64(to.BytesSince(from)) / float64(to.Height-from.Height)
-}
-
-// watchRace asks for the blocks for as long as they can win.
-func (r *Recovery) watchRace() {
-	k := &r.race
-	if k.won != nil || !r.head.Rooted() {
+// watch asks for the blocks for as long as they can win.
+func (r *race) watch() {
+	if r.next.back != nil || !r.Head.Rooted() {
 		return
 	}
-	if _, kept := r.state.Kept(); !kept || !r.head.Importing() {
-		k.kept = way{}
+	if _, kept := r.State.Kept(); !kept || !r.Head.Importing() {
+		r.kept = way{}
 	}
 	back := r.quickestWay()
 	if back.first == 0 {
@@ -80,37 +80,37 @@ func (r *Recovery) watchRace() {
 	}
 	r.seek(wire.Span{First: back.first, Last: r.snapshot.Floor()})
 	// A former attempt would have fetched its blocks whatever the room, had they come in time.
-	saved := r.repairer.SeekBacklog(back.first, r.snapshot.Floor(), back.attempt == nil)
-	if saved && !r.loop.StateBusy() && !r.finality.Halted() && !r.corrupt() {
-		r.loop.Log.Info("the blocks that the node had missed have come, so it goes back to replaying them", "from", back.first)
-		k.won = new(back)
+	saved := r.history.Repairer().SeekBacklog(back.first, r.snapshot.Floor(), back.attempt == nil)
+	if saved && !r.Loop.StateBusy() && !r.finality.Halted() && !r.givenUp() {
+		r.Loop.Log.Info("the blocks that the node had missed have come, so it goes back to replaying them", "from", back.first)
+		r.next.back = new(back)
 		r.seek(wire.Span{})
-		r.view.Freeze()
+		r.View.Freeze()
 		r.snapshot.GiveUp()
-		r.head.Unroot()
+		r.Head.Unroot()
 	}
 }
 
 // quickestWay compares the replay of each way's blocks with the download that it would spare. It is zero if none is worth it.
-func (r *Recovery) quickestWay() (best way) {
-	if !r.head.Importing() || !r.snapshot.Active() {
+func (r *race) quickestWay() (best way) {
+	if !r.Head.Importing() || !r.snapshot.Active() {
 		return way{}
 	}
-	k, share, floor := &r.race, r.snapshot.Share(), r.snapshot.Floor()
-	ways, onDisk := []way{k.kept}, share
+	share, floor := r.snapshot.Share(), r.snapshot.Floor()
+	ways, onDisk := []way{r.kept}, share
 	for i, former := range r.snapshot.Former() {
 		w := way{former.Lowest + 1, storage.ShareWithout(former.Missing), new(i)}
-		if onDisk = max(onDisk, w.share); former.Lowest >= r.saver.FinalRun().First {
-			ways, k.blockBytes = append(ways, w), cmp.Or(k.blockBytes, r.meanBlockBytes())
+		if onDisk = max(onDisk, w.share); former.Lowest >= r.Saver.FinalRun().First {
+			ways, r.blockBytes = append(ways, w), cmp.Or(r.blockBytes, r.meanBlockBytes())
 		}
 	}
-	_, fetched := r.state.Work()
+	_, fetched := r.State.Work()
 	mostGained := 0.0
 	for _, w := range ways {
 		if share == 0 || w.first == 0 || floor < w.first {
 			continue
 		}
-		if gained := (w.share-share)*float64(fetched)/onDisk - replayCost*k.blockBytes*float64(floor-w.first+1); gained > mostGained {
+		if gained := (w.share-share)*float64(fetched)/onDisk - replayCost*r.blockBytes*float64(floor-w.first+1); gained > mostGained {
 			best, mostGained = w, gained
 		}
 	}

@@ -1,410 +1,233 @@
 package recovery
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
-	"sort"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/applier"
 	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
-	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
-// scanHeights is how many entries are read at once.
-const scanHeights = 1024
-
-// search looks on disk for the recovery point. It runs in a job, and so holds nothing
-// that the policies change.
+// search carries out orders on disk, and finds out how the node can go on. It runs
+// in a job, and so holds nothing that the policies change.
 type search struct {
-	ctx      context.Context
-	store    storage.Store
-	state    storage.State
-	genesis  *chain.Header
-	check    func(*chain.Block) error
-	progress blockstore.Progress
-	log      *slog.Logger
+	disk
+	log *slog.Logger
 
-	verdict       verdict   // act on this before searching
-	checked       chain.Ref // for the verdict futile
-	heardFrom     uint64    // likewise: listeners are owed the blocks from there up, if it is set
-	wentOn        bool      // acting on that verdict has taken the state above the blocks that were checked
-	stepBack      bool      // before searching, undo the state's last block, or all that finality has ruled out
-	skippedFrom   *uint64   // before searching, set the state aside; see Recovery.skippedFrom
-	needsSnapshot bool      // a snapshot has been begun, so replay is no longer an option
-	takeBack      bool      // before all else, go back to the state that was kept; see kept.go
-	resume        *int      // before all else, take up this former attempt of the download; see race.go
-	replaced      bool      // this search has kept a state, and gone over to another
-	waited        bool      // for finality to reach a damaged state
-
-	mayMoveBase   bool // see history.History for both
+	// What the node knew when it began.
+	mayMoveBase   bool // see history.History for these three
 	checkedHeight uint64
-	applied       uint64           // as progress.Applied, but with what has not been saved yet
-	gaps          blockstore.Spans // likewise
+	gaps          blockstore.Spans
+	keepsHistory  bool    // see settled
+	needsSnapshot bool    // a snapshot has been begun, so replay is no longer an option
+	waited        bool    // for finality to reach a damaged state
+	skippedFrom   *uint64 // see orders
 
-	keepsHistory bool // see settled
-
-	// ready is, for stepBack, the blocks of whole chains at the last height of each page of the tree.
-	ready []readyAt
+	// What it has done.
+	tookBack bool      // the state that was kept
+	replaced bool      // it has kept a state, and gone over to another
+	kept     keptState // that one, if it waits for finality
+	owedFrom uint64    // if set, listeners have yet to hear of the blocks from there that it has applied
 }
 
-type readyAt struct {
-	height uint64
-	blocks []chain.Ref
-}
+// A step is what a search does first to the state. Unless it returns an outcome, the search then locates what it has left.
+type step func(*search) (outcome, error)
 
-// point is what a search finds.
-type point struct {
-	at        chain.Ref       // the state's block
-	base      chain.Ref       // the state's own record of its base
-	refetches bool            // replay needs blocks that have been pruned
-	root      *chain.Header   // the highest final block at or below that; nil for a new snapshot
-	snapshot  *snapshot.Start // if replay cannot go on from there
-	invalid   chain.Ref       // a final block that is marked so, and that the state has passed or the snapshot might
-	ahead     bool            // the state cannot go back, and finality has not reached it
-	// lacksFrom, if set, is the lowest block that the state has passed and the store never saved.
-	lacksFrom uint64
-	// plan is set if the node was amid a long replay, and its head cannot have fallen.
-	plan *statedb.Plan
-	// passed are the final headers from search.heardFrom to just below root, if the repair has applied some of those blocks.
-	passed []*chain.Header
-	// aside is the block of a snapshot that has been set aside for a replay, or nil.
-	aside *chain.Header
-	// awaitsHead, if set, is the only height at which a damaged state can be read, and is not final yet.
-	awaitsHead   uint64
-	lackingBytes int64 // of disk, for a replacement beside the kept state
+// result is what a search finds.
+type result struct {
+	outcome
 	kept         keptState
-	replayable   bool // with awaitsHead, the node needs no peer to build the state again
-	damaged      bool // with ahead, the state is to be repaired once finality has reached it
-	vouched      bool // a damaged state shows that the roots up to root have been checked, and up to at if that is set
+	lackingBytes int64 // of disk, for a replacement beside a kept state
 }
 
-func (s *search) run() (point, error) {
-	p, err := s.find()
+// outcome is how the node goes on: one of the four types below.
+type outcome interface{ begin(*Recovery) }
+
+// replay applies the blocks above the state's.
+type replay struct {
+	at, base chain.Ref     // the state's block, and its own record of its base
+	root     *chain.Header // the highest final block at or below that
+	plan     *statedb.Plan // if the node was amid a long replay, and its head cannot have fallen
+
+	refetches     bool            // it needs blocks that have been pruned
+	lacksFrom     uint64          // if set, the lowest block that the state has passed and the store never saved
+	passedInvalid bool            // the state has passed a final block that is marked so
+	passed        []*chain.Header // the final headers from search.owedFrom to just below root
+	aside         *chain.Header   // the block of a snapshot that has been set aside for it, or nil
+}
+
+// download begins or resumes a snapshot, which may start with the sound parts of a damaged state.
+type download struct {
+	start   snapshot.Start
+	root    *chain.Header // nil for a new one
+	plan    *statedb.Plan // as for a replay
+	checked checkedRoots  // by the damaged state
+	invalid chain.Ref     // a final block that is marked so, and that the snapshot might pass
+}
+
+// ahead waits for certificates, as the state cannot go back to those that are saved.
+type ahead struct {
+	at      chain.Ref
+	damaged bool // and is to be repaired then
+}
+
+// unfinalHead waits for the only height at which a damaged state can be read to become final; see finalhead.go.
+type unfinalHead struct {
+	height     uint64
+	replayable bool // the node needs no peer to build the state again
+}
+
+func (s *search) run(back *way, first step) (found result, err error) {
+	if back != nil {
+		s.tookBack = back.attempt == nil
+		err = back.take(s.state)
+	}
+	if err == nil {
+		found.outcome, err = s.find(first)
+	}
 	if _, beside := s.state.Kept(); beside && err == nil {
-		p.lackingBytes, err = s.state.MakeRoom()
+		found.lackingBytes, err = s.state.MakeRoom()
 	}
-	if err != nil || p.ahead || p.awaitsHead > 0 {
-		p.replayable = s.isArchive()
-		return p, err
+	if found.kept = s.kept; err != nil {
+		return found, err
 	}
-	run := s.progress.Final[0]
-	if s.wentOn && s.heardFrom > 0 && p.root != nil {
-		p.passed = snapshot.ReadPassed(s.store, run, min(s.heardFrom, p.root.Height), p.root.Height)
+	switch o := found.outcome.(type) {
+	case *replay:
+		if s.owedFrom > 0 {
+			o.passed = snapshot.ReadPassed(s.store, s.final(), min(s.owedFrom, o.root.Height), o.root.Height)
+		}
+		var invalid chain.Ref
+		invalid, err = s.firstInvalid(min(s.final().Last, o.at.Height)) // replay judges the rest
+		o.aside, o.passedInvalid = s.asideAbove(o.at.Height), invalid.Height > 0
+	case *download:
+		if s.skippedFrom != nil {
+			o.start.Above = *s.skippedFrom
+		}
+		o.invalid, err = s.firstInvalid(s.final().Last)
 	}
-	if p.snapshot == nil {
-		p.aside, run.Last = s.asideAbove(p.at.Height), min(run.Last, p.at.Height) // replay judges the rest
-	} else if s.skippedFrom != nil {
-		p.snapshot.Above = *s.skippedFrom
-	}
-	// Blocks below an invalid one may be missing, so that the applier would never meet it.
-	p.invalid, err = storage.FirstInvalid(s.store, max(s.progress.Applied+1, run.First, s.progress.Checkpoint.Height+1), run.Last)
-	return p, err
+	return found, err
 }
 
-// find acts on what the search has been told about the state, and then locates what is left.
-func (s *search) find() (p point, err error) {
-	if s.takeBack {
-		if err := s.state.TakeBack(); err != nil {
-			return p, err
+// firstInvalid looks for such a final block up to a height. Blocks below it may be missing, so that the applier would never meet it.
+func (s *search) firstInvalid(height uint64) (chain.Ref, error) {
+	return storage.FirstInvalid(s.store, max(s.progress.Applied+1, s.final().First, s.progress.Checkpoint.Height+1), height)
+}
+
+// find takes a step, and then locates what is left.
+func (s *search) find(first step) (outcome, error) {
+	if found, err := first(s); found != nil || err != nil {
+		return found, err
+	}
+	if s.skippedFrom != nil {
+		if err := s.clearForSnapshot(*s.skippedFrom); err != nil {
+			return nil, err
 		}
-	}
-	_, importing := s.state.Importing()
-	if importing && s.resume != nil && !s.takeBack {
-		if err := s.state.ResumeImport(*s.resume); err != nil {
-			return p, err
-		}
-	}
-	switch {
-	case s.verdict == unfit:
-		return s.replace(nil)
-	case s.verdict == futile:
-		err = s.finishOrSetAside()
-	case s.verdict == unrefillable:
-		err = s.state.UndoRefill(s.ctx)
-	case s.verdict == damaged && (importing || s.skippedFrom != nil): // locate resumes it, or the skip sets it aside
-	case s.verdict == damaged:
-		return s.planSalvage()
-	case !s.mayMoveBase && s.state.Base().Height > s.progress.Applied:
-		return s.replace(unchecked(s.state.Base().Height))
-	case s.stepBack:
-		if p, err = s.undoUnvouched(); errors.Is(err, storage.ErrUnfit) {
-			return s.replace(err)
-		}
-	}
-	if err == nil && s.skippedFrom != nil {
-		err = s.clearForSnapshot(*s.skippedFrom)
-	}
-	if err != nil || p.ahead {
-		return p, err
 	}
 	if err := s.undoUnsaved(); err != nil {
-		return p, err
+		return nil, err
 	}
 	return s.locate()
+}
+
+// replaceIfUnchecked is the step for a state that nothing is known against. It may be another node's.
+func replaceIfUnchecked(s *search) (outcome, error) {
+	if base := s.state.Base().Height; !s.mayMoveBase && base > s.progress.Applied {
+		return s.replace(unchecked(base))
+	}
+	return nil, nil
 }
 
 func unchecked(height uint64) error {
 	return fmt.Errorf("it rests on blocks up to %d that this node has not checked, and that no checkpoint of this directory lets it skip", height)
 }
 
-// undoUnvouched takes a state that has left the final chain back to the fork, and any other by whole pages or else by one block.
-// A search reads all the final headers that are yet to be applied, so one for each block could take an hour.
-func (s *search) undoUnvouched() (point, error) {
-	at, run := s.state.Head(), s.progress.Final[0]
-	if at.Height > run.First {
-		// The steps of one block will meet any error that is in their way.
-		if fork, err := s.lastFinalAncestor(at); err == nil && fork < min(at.Height, run.Last) {
-			if err := s.state.Unwind(fork); !errors.Is(err, statedb.ErrNotRetained) {
-				return point{}, err
-			}
-		}
+// locate decides between replay and a snapshot. An import that is in use goes on in any case.
+func (s *search) locate() (_ outcome, err error) {
+	run, at, base := s.final(), s.state.Head(), s.state.Base()
+	height := min(at.Height, run.Last)
+	lacksBlocks := s.needsSnapshot || s.skippedFrom != nil || height < run.First || s.lacksBlocksAbove(height) || s.asideAbove(height) != nil
+	fetches := lacksBlocks && s.maySnapshot()
+	if fetches {
+		err = s.state.KeepAside()
+	} else if base.Height > run.Last {
+		return &ahead{at: base}, nil
 	}
-	page := sort.Search(len(s.ready), func(i int) bool {
-		own, err := s.state.Ancestor(at, s.ready[i].height)
-		return err == nil && !slices.Contains(s.ready[i].blocks, own)
-	})
-	if page < len(s.ready) && s.ready[page].height > s.settled() {
-		return point{}, s.state.Unwind(s.ready[page].height)
+	if imported, importing := s.state.Importing(); err == nil && importing && imported.Lowest < run.First { // it began before a skip
+		fetches, err = true, s.leaveImport(run.First-1)
 	}
-	return s.undoLastBlock()
-}
-
-// lastFinalAncestor is the highest height at which the state's chain is the final one. Damage to the history below that does not hide it.
-// After any higher up, the result may be a height at which the state cannot be read.
-func (s *search) lastFinalAncestor(at chain.Ref) (_ uint64, err error) {
-	run := s.progress.Final[0]
-	differs := func(height uint64) bool {
-		own, stateErr := s.state.Ancestor(at, height)
-		if errors.Is(stateErr, statedb.ErrNotRetained) || errors.Is(stateErr, statedb.ErrCorrupt) { // it forgets only what is final
-			return false
-		}
-		final, storeErr := s.finalHeader(height)
-		if err == nil {
-			err = errors.Join(stateErr, storeErr)
-		}
-		return err == nil && own != final.Ref()
-	}
-	top := min(at.Height, run.Last)
-	if !differs(top) {
-		return top, err
-	}
-	agreeing := sort.Search(int(top-run.First), func(i int) bool { return differs(run.First + 1 + uint64(i)) })
-	return run.First + uint64(agreeing), err
-}
-
-// settled is a height up to which the head's blocks were once saved and final, if the state keeps history. It could
-// undo those, but is kept as one without history would be: peers may have pruned the blocks that lead back.
-func (s *search) settled() uint64 {
-	if w := s.progress.HighWater; s.keepsHistory && w.Head != nil {
-		return min(w.Final, w.Head.Height)
-	}
-	return 0
-}
-
-func (s *search) undoLastBlock() (point, error) {
-	at := s.state.Head()
-	if s.progress.Final[0].Last < at.Height && at.Height <= s.settled() {
-		return point{at: at, ahead: true}, nil
-	}
-	err := s.state.Unwind(at.Height - 1)
-	switch {
-	case !errors.Is(err, statedb.ErrNotRetained):
-		return point{}, err
-	case at.Height > s.progress.Final[0].Last:
-		return point{at: at, ahead: true}, nil
-	}
-	return point{}, s.unfitIfRuledOut(at)
-}
-
-// unfitIfRuledOut is for a state that cannot leave a block at a final height, for which the store does not vouch.
-func (s *search) unfitIfRuledOut(at chain.Ref) error {
-	invalid, err := storage.FirstInvalid(s.store, s.progress.Final[0].First, at.Height)
-	if err != nil {
-		return err
-	}
-	if invalid.Height == 0 {
-		final, err := s.finalHeader(at.Height)
-		if err != nil || final.Ref() == at { // finality may have reached it since the last search
-			return err
-		}
-	}
-	return storage.RuledOut(at)
-}
-
-// undoUnsaved takes the state back below any final block whose payload is not saved. A block
-// is applied while it is being saved, so the state's last batch can reach the disk without it.
-// If the state cannot go back that far, the block had been saved, and its loss is damage.
-func (s *search) undoUnsaved() error {
-	at := s.state.Head().Height
-	first, last := max(s.progress.Applied, s.settled(), at-min(at, applier.MaxBatch))+1, min(at, s.progress.Final[0].Last)
-	if first > last {
-		return nil
-	}
-	entries, err := s.store.Entries(first, last)
-	for _, e := range entries {
-		if e.Parts.Has(blockstore.Final) && !e.Parts.Has(blockstore.Payload) {
-			if err := s.state.Unwind(e.Header.Height - 1); !errors.Is(err, statedb.ErrNotRetained) {
-				return err
-			}
-		}
-	}
-	return err
-}
-
-// clearForSnapshot sets the state aside, and leaves an import that could not be
-// finished without the block above a height.
-func (s *search) clearForSnapshot(height uint64) error {
-	leave := s.state.KeepAside
-	imported, importing := s.state.Importing()
-	_, kept := s.state.Kept()
-	_, begunBeside := s.state.Aside()
-	if importing && !kept && s.progress.Final[0].First <= imported.Lowest && imported.Lowest <= height && (begunBeside || imported.Salvaged) {
-		leave = s.state.FetchBeside
-	}
-	if err := leave(); err != nil {
-		return err
-	}
-	return s.leaveImport(height)
-}
-
-// leaveImport goes over to a new download, if the import in use needs the block above a height.
-func (s *search) leaveImport(height uint64) error {
-	for {
-		if imported, importing := s.state.Importing(); !importing || imported.Lowest > height {
-			return nil
-		}
-		if err := s.state.Replace(); err != nil {
-			return err
-		}
-		if err := s.state.KeepAside(); err != nil { // which may find another such import
-			return err
-		}
-	}
-}
-
-// locate decides between replay and a snapshot, and finds the final block to start from.
-func (s *search) locate() (p point, err error) {
-	run := s.progress.Final[0]
-	p.at, p.base = s.state.Head(), s.state.Base()
-	height := min(p.at.Height, run.Last)
-	belowStart := height < run.First || s.cutOffFromBase(height)
-	cannotReplay := s.needsSnapshot || s.skippedFrom != nil || belowStart || s.prunedAbove(height) || s.asideAbove(height) != nil
-	switch {
-	case cannotReplay && s.maySnapshot():
-		p.snapshot = &snapshot.Start{}
-		if err := s.state.KeepAside(); err != nil {
-			return p, err
-		}
-	case p.base.Height > run.Last:
-		return point{at: p.base, ahead: true}, nil
-	default:
-		p.refetches = cannotReplay
-	}
-	imported, importing := s.state.Importing()
-	if importing && imported.Lowest < run.First { // it began before a skip
-		p.snapshot = &snapshot.Start{}
-		if err := s.leaveImport(run.First - 1); err != nil {
-			return p, err
-		}
-		imported, importing = s.state.Importing()
-	}
-	if importing && !s.replaced && run.Last < imported.Highest && (imported.Highest <= s.checkedHeight || s.takeBack) { // see SalvageOffline; an earlier release's did so for any lost history
-		if !s.waited {
-			return point{awaitsHead: imported.Highest}, nil
-		}
-		return s.replaceUntilFinal(imported.Highest)
-	}
-	if _, certified := storage.RunAt(s.progress.Final[1:], imported.Lowest); importing && certified && s.mayMoveBase && !imported.Salvaged {
-		return point{snapshot: &snapshot.Start{Unlinked: true, Imported: imported}}, nil
-	}
-	if importing {
-		refilling := imported.Lowest == 0 && s.keepsEveryBlock()
-		p.snapshot = &snapshot.Start{
-			Rooted: true, Imported: imported, Damaged: s.state.Damage() != nil,
-			Replayable: (refilling || s.isArchive()) && imported.Highest <= s.checkedHeight,
-		}
-		height = min(imported.Lowest, run.Last)
-	} else if p.snapshot != nil {
+	switch imported, importing := s.state.Importing(); {
+	case err != nil:
+		return nil, err
+	case importing:
+		return s.resumeImport(imported)
+	case fetches:
 		if run.First == s.progress.Checkpoint.Height {
 			_, err = s.finalHeader(run.First) // a checkpoint's own header is fetched as if lost
 		}
-		return p, err
+		return &download{}, err
 	}
-	if ceiling := s.progress.Ceiling; ceiling > 0 && height >= ceiling && height+blocktree.TipBlocks < run.Last {
-		p.plan = new(s.state.Plan(run.Last))
-	}
-	p.root, err = s.finalHeader(height)
-	if err == nil && p.snapshot == nil {
-		p.lacksFrom, err = s.firstUnsaved(p.base.Height, height)
+	p := &replay{at: at, base: base, refetches: lacksBlocks, plan: s.planFrom(height)}
+	if p.root, err = s.finalHeader(height); err == nil {
+		p.lacksFrom, err = s.firstUnsaved(base.Height, height)
 	}
 	return p, err
 }
 
-// firstUnsaved is the lowest final block up to a height that the store lacks, or zero. Up to the
-// state's base, a header is enough. Above Applied, the state may have got there with another store.
-func (s *search) firstUnsaved(base, height uint64) (uint64, error) {
-	return s.firstWithout(s.progress.Applied, height, func(e blockstore.Entry) bool { return e.Header.Height <= base || e.Parts.Has(blockstore.Whole) })
+func (s *search) resumeImport(imported statedb.Progress) (_ outcome, err error) {
+	run, checked := s.final(), imported.Highest <= s.checkedHeight
+	if !s.replaced && run.Last < imported.Highest && (checked || s.tookBack) { // a tool has salvaged the state at its head; see SalvageOffline
+		return s.awaitOrReplace(imported.Highest)
+	}
+	if _, certified := storage.RunAt(s.progress.Final[1:], imported.Lowest); certified && s.mayMoveBase && !imported.Salvaged {
+		return &download{start: snapshot.Start{Unlinked: true, Imported: imported}}, nil
+	}
+	refilling, height := imported.Lowest == 0 && s.keepsEveryBlock(), min(imported.Lowest, run.Last)
+	start := snapshot.Start{Rooted: true, Imported: imported, Damaged: s.state.Damage() != nil, Replayable: (refilling || s.isArchive()) && checked}
+	d := &download{start: start, plan: s.planFrom(height)}
+	d.root, err = s.finalHeader(height)
+	return d, err
 }
 
-// firstWithout is the lowest height above one, and up to another, that has no final block which will do, or zero.
-func (s *search) firstWithout(above, height uint64, willDo func(blockstore.Entry) bool) (uint64, error) {
-	for next := max(above+1, s.progress.Final[0].First); next <= height; {
-		last := min(next+scanHeights, height)
-		entries, err := s.store.Entries(next, last)
-		if err != nil {
-			return 0, err
-		}
-		for _, e := range entries {
-			if e.Header.Height == next && e.Parts.Has(blockstore.Final) && willDo(e) {
-				next++
-			}
-		}
-		if next <= last {
-			return next, nil
-		}
+// planFrom is nil unless a long replay was under way at a height.
+func (s *search) planFrom(height uint64) *statedb.Plan {
+	if ceiling, last := s.progress.Ceiling, s.final().Last; ceiling > 0 && height >= ceiling && height+blocktree.TipBlocks < last {
+		return new(s.state.Plan(last))
 	}
-	return 0, nil
+	return nil
 }
 
 // maySnapshot reports whether the node may move its base, or else whether it has lost its
 // state and can hope to get it back from peers, at a block that it checked.
 func (s *search) maySnapshot() bool {
-	if s.mayMoveBase || s.state.Head().Height > 0 {
-		return s.mayMoveBase
-	}
-	return s.progress.Final[0].Last <= s.checkedHeight
+	return s.mayMoveBase || (s.state.Head().Height == 0 && s.final().Last <= s.checkedHeight)
 }
 
-func (s *search) finalHeader(height uint64) (*chain.Header, error) {
-	return storage.ReadFinalHeader(s.store, s.genesis, s.progress.Final[0], height)
+// isArchive reports that the node could replay its own blocks from block 1, and has not given that up.
+// Gaps are read, since they also list blocks that are saved and have yet to be read back or judged.
+func (s *search) isArchive() bool {
+	return s.keepsEveryBlock() && !slices.ContainsFunc(s.progress.Gaps, func(gap blockstore.Span) bool {
+		return storage.CheckFinalBlocks(s.ctx, s.store, s.final(), gap.First, min(gap.Last, s.final().Last)) != nil
+	})
 }
 
-// cutOffFromBase reports that the state, at a height, is below the base and is not to be replayed up to it.
-// One that came from an older snapshot is, if the node has neither pruned nor skipped a block between.
-func (s *search) cutOffFromBase(height uint64) bool {
+// keepsEveryBlock is isArchive for a node that may have lost some.
+func (s *search) keepsEveryBlock() bool {
 	p := s.progress
-	replays := s.state.Base().Height > 0 && height+1 >= view.FirstKept(p.Start, p.Kept, p.Gaps, p.Base.Height)
-	return height < p.Base.Height && !replays
+	return p.Base.Height == 0 && s.final().First == 0 && p.Kept.From <= 1 && !s.needsSnapshot && s.skippedFrom == nil
 }
 
-// prunedAbove reports whether the block after a height has been pruned.
-func (s *search) prunedAbove(height uint64) bool {
-	kept := s.progress.Kept
-	for _, next := range []uint64{height + 1, height + 1 + kept.Slice.Blocks} { // the first may be in the slice
-		if next < kept.From {
-			line, err := storage.ReadFinal(s.store, s.progress.Final[0], next, next)
-			if err == nil && !line[0].Parts.Has(blockstore.Diff) {
-				return true
-			}
-		}
+// asideAbove is the block of a snapshot that was set aside, if a replay from a height needs pruned or lost blocks to get there.
+func (s *search) asideAbove(height uint64) *chain.Header {
+	aside, kept := s.state.Aside()
+	lost := slices.ContainsFunc(s.gaps, func(gap blockstore.Span) bool { return gap.Last > height && gap.First <= aside.Lowest })
+	if !kept || (height+1 >= s.progress.Kept.From && !lost) || aside.Lowest <= height || aside.Highest > s.final().Last {
+		return nil
 	}
-	return false
+	h, _ := s.finalHeader(aside.Highest) // if it is lost, peers have it all
+	return h
 }

@@ -1,0 +1,4 @@
+package recovery
+
+// WatchNextBlock is the skip's part of Step.
+func (r *Recovery) WatchNextBlock() { r.skip.watch() }
