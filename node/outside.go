@@ -142,6 +142,7 @@ func (n *Node) startMonitor() (err error) {
 		ReadCPU:     func() sysmem.CPU { return sysmem.ReadCPU(os.DirFS("/")) },
 		Contacts:    len(n.cfg.Bootstrap) + len(n.cfg.Pinned),
 		Archive:     n.archive,
+		UploadLimit: n.cfg.UploadBytesPerSecond,
 		Hidden:      n.cfg.Hidden,
 		MaxHeadAge:  n.cfg.MaxHeadAge,
 		DataBytes:   func() uint64 { return sizeOf(seams.Of(&n.cfg).FS, n.cfg.DataDir) },

@@ -46,6 +46,7 @@ type evidence struct {
 	// late is the node's recent waits, and usualSteps the median of recent blocks.
 	late, usualSteps stepTimes
 	cpu              cpuUse
+	rates            rates
 	saveTime         time.Duration
 	losing           *slowness // nil unless the chain grows faster than the node catches up
 	// diskLackingBytes is above zero if the catch-up is forecast not to fit.
@@ -57,7 +58,7 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, noRoom, diskSpace, shortOfMemory, cpuQuota, busyCores, slowDisk, slowWork, clock, signersClock, wrongKeys, oldGenesis, sharedIdentity, hiddenSources, refusedSends, blockedUDP, poorUDP, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks,
+		halted, noRoom, diskSpace, shortOfMemory, cpuQuota, busyCores, slowDisk, slowWork, clock, signersClock, wrongKeys, oldGenesis, sharedIdentity, hiddenSources, refusedSends, blockedUDP, poorUDP, lowUploadLimit, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks,
 		oldFinality, neverFresh, noProof, invalidBlock, lagging, damage, gaps, partialArchive, smallBuffer, unreachable, costlyPeers, notReady,
 	} {
 		if f := check(e); f != nil {

@@ -17,6 +17,8 @@ const (
 	leastLate  = 5 * time.Second
 	// leastLateBy is the shortest wait that counts. Samples are a second apart, unless the node is held up.
 	leastLateBy = 900 * time.Millisecond
+	// Samples that are standstill apart show that the whole node did not run.
+	standstill = 2500 * time.Millisecond
 	// slowLagMs, from the signing, is late on any chain. So many blocks must show it.
 	slowLagMs, leastLagBlocks = 2000, 8
 )
@@ -29,6 +31,7 @@ const (
 	downloadStep
 	saveStep
 	applyStep
+	noStep // the node did not run
 	steps
 )
 
@@ -37,6 +40,7 @@ var slowSteps = [steps]struct{ doing, advice string }{
 	downloadStep: {"downloading them", "See what else uses the link, or give it a faster one. If the link has room, its peers are slow: add a good one with `tessel peers add`."},
 	saveStep:     {"saving them", "Put blocks/ on a local SSD, and see what else is writing to it."},
 	applyStep:    {"applying them to the state", "Give it more cores, more memory or a faster disk under state/, or see what else uses them."},
+	noStep:       {"running at all: the whole process stood still", "See what stops it: a signal or a debugger, a frozen container or virtual machine, or swapping."},
 }
 
 // lateness notes when a node that has been live does not yet answer at a block that it knew of a sample
@@ -45,6 +49,8 @@ type lateness struct {
 	wasLive bool
 	before  Sample
 	waits   []lateWait // within lateWindow, oldest first
+	// resumedAt is the end of the last standstill. The blocks from before it seem to have had late headers.
+	resumedAt time.Time
 }
 
 type lateWait struct {
@@ -60,8 +66,12 @@ func (l *lateness) follow(now Sample) {
 	}
 	l.waits = slices.DeleteFunc(l.waits, func(w lateWait) bool { return now.At.Sub(w.until) >= lateWindow })
 	before, c := l.before.Chain, now.Chain
-	if l.wasLive && c.Mode != stages.Halted && c.Head.Height < min(before.Target.Height, c.Target.Height) {
-		l.waits = append(l.waits, lateWait{now.At, min(took, lateWindow), slowStep(before, now)})
+	switch {
+	case !l.wasLive || c.Mode == stages.Halted:
+	case took >= standstill:
+		l.waits, l.resumedAt = append(l.waits, lateWait{now.At, min(took, lateWindow), noStep}), now.At
+	case c.Head.Height < min(before.Target.Height, c.Target.Height):
+		l.waits = append(l.waits, lateWait{now.At, took, slowStep(before, now)})
 	}
 	l.before, l.wasLive = now, l.wasLive || c.Mode == stages.Live
 }
@@ -87,8 +97,16 @@ func (l *lateness) byStep() (sums stepTimes) {
 	return sums
 }
 
-func (l stepTimes) total() time.Duration {
-	return l[headerStep] + l[downloadStep] + l[saveStep] + l[applyStep]
+func (l stepTimes) total() (sum time.Duration) {
+	for _, took := range l {
+		sum += took
+	}
+	return sum
+}
+
+// datedFrom is the date of the oldest block whose lag is evidence.
+func (l *lateness) datedFrom(now time.Time) time.Time {
+	return now.Add(-min(lagWindow, now.Sub(l.resumedAt)))
 }
 
 // lateByDate reports that blocks are late from their signing, and that no clock is known to be wrong.
@@ -102,7 +120,7 @@ func lagging(e evidence) *api.Finding {
 	if !e.lags() {
 		return nil
 	}
-	took, summary := e.late, fmt.Sprintf("For %s of the last %s, the node has been a second or more behind blocks that it knew of.",
+	took, summary := e.late, fmt.Sprintf("For %s of the last %s, the node has been a second or more behind.",
 		units.Duration(min(e.late.total(), lateWindow)), units.Duration(lateWindow))
 	if took.total() < leastLate {
 		took, summary = e.usualSteps, fmt.Sprintf("Blocks are answered from %s after their dates.", units.Ms(e.lag.Median))

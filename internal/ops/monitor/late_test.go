@@ -66,3 +66,32 @@ func TestBlocksThatAreLateByTheirDatesAreBlamedOnTheLongestStep(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseIsNotBlamedOnTheSequencerOrTheLink(t *testing.T) {
+	var l lateness
+	var timeline Timeline
+	e := healthy()
+	at := func(second int) time.Time { return epoch.Add(time.Duration(second) * time.Second) }
+	const stop, resume = 3, 15
+	for second := range 60 {
+		late := float64(max(0, resume-second) * 1000)
+		if second < stop {
+			late = 0
+		}
+		for range 10 {
+			timeline.blocks = append(timeline.blocks, api.BlockSteps{TimeMs: unixMs(at(second)), Steps: map[string]float64{"header_seen": late, "answerable": late + 10}})
+		}
+		if second >= stop && second < resume {
+			continue
+		}
+		s := Sample{At: at(second), Chain: stages.Status{Mode: stages.Live, Head: headerAt(uint64(second), epoch)}}
+		s.Chain.Target.Height = uint64(second)
+		l.follow(s)
+		dated := l.datedFrom(s.At)
+		e.late, e.lag, e.usualSteps = l.byStep(), timeline.lag(core.Answerable, dated), timeline.usualSteps(dated)
+		lately := second >= resume && s.At.Sub(at(resume)) < lateWindow
+		if f := lagging(e); (f != nil) != lately || lately && !strings.Contains(f.Summary, "stood still") {
+			t.Fatalf("after %d s: %+v", second, f)
+		}
+	}
+}

@@ -72,6 +72,7 @@ type Facts struct {
 	Hidden      bool
 	Archive     bool
 	MaxHeadAge  time.Duration
+	UploadLimit int // bytes a second, or zero
 	BufferBytes int // of the UDP socket; zero if not known
 	// ChainNow is Sample.Chain, from a source that never waits for the policies.
 	ChainNow func() stages.Status
@@ -105,6 +106,8 @@ type Monitor struct {
 type second struct {
 	at                    time.Time
 	head, in, out, blocks uint64
+	chainBytes            uint64 // up to the best header
+	live                  bool
 }
 
 // New takes the first sample. Sample may fail only once the node is stopping.
@@ -157,7 +160,7 @@ func (m *Monitor) record(s Sample) {
 	m.lateness.follow(s)
 	m.cpu.follow(s.At)
 	m.seconds = keepLast(m.seconds, keptSeconds+1,
-		second{s.At, s.Chain.Head.Height, s.Traffic.WireIn, s.Traffic.WireOut, s.Chain.Counters.PayloadBytesSaved})
+		second{s.At, s.Chain.Head.Height, s.Traffic.WireIn, s.Traffic.WireOut, s.Chain.Counters.PayloadBytesSaved, s.Chain.Bytes.Target, s.Chain.Mode == stages.Live})
 }
 
 func (m *Monitor) refresh() {

@@ -81,3 +81,27 @@ func refusedSends(e evidence) *api.Finding {
 	f.Detail = "The last error: " + r.Last.Error()
 	return f
 }
+
+// rates are in bytes a second.
+type rates struct{ upload, chain float64 }
+
+// ratesSince is zero unless the node was live, since the headers of a catch-up would pass for the chain's growth.
+func (s second) ratesSince(before second) rates {
+	span := s.at.Sub(before.at)
+	if span < lateWindow/2 || !before.live {
+		return rates{}
+	}
+	return rates{s.since(before).Out, float64(minus(s.chainBytes, before.chainBytes)) / span.Seconds()}
+}
+
+// lowUploadLimit spares a node whose peers have others to turn to, as they then leave most of such a limit unused.
+func lowUploadLimit(e evidence) *api.Finding {
+	const usedUp, leastCopies = 0.75, 2
+	limit := float64(e.UploadLimit)
+	if limit == 0 || e.rates.upload < usedUp*limit || limit >= leastCopies*e.rates.chain {
+		return nil
+	}
+	return finding(api.Warning, "low-upload-limit",
+		fmt.Sprintf("Peers use up the upload limit of %s/s, and the chain grows by %s/s. Any that have no other supplier fall behind.", units.Bytes(limit), units.Bytes(e.rates.chain)),
+		"If nodes depend on this one, raise --upload-limit to twice the chain's rate for each. It covers new blocks too, so a sequencer's node, or one that it pins, needs four times the peak.")
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
@@ -69,7 +70,7 @@ func (m *Monitor) report(private bool) api.Report {
 		HeadTimeMs:     s.Chain.Head.TimeMs,
 		HeadAgeMs:      uint64(s.Chain.HeadAge.Milliseconds()),
 		Target:         s.Chain.Target,
-		Lag:            m.timeline.lag(core.Answerable, s.At),
+		Lag:            m.timeline.lag(core.Answerable, s.At.Add(-lagWindow)),
 		Reachability:   string(s.Peers.Reachability),
 		KnownAddresses: s.Peers.NewAddresses + s.Peers.TriedAddresses,
 		Connections:    connections(s.Peers.Peers, private),
@@ -89,9 +90,10 @@ func (m *Monitor) report(private bool) api.Report {
 		r.DiskFreeBytes = &s.Disk.FreeBytes
 	}
 
-	r.Findings = diagnose(evidence{Facts: m.facts, Sample: s, first: m.first, lag: r.Lag, saveTime: m.timeline.usualSaveTime(), losing: m.progress.losing(),
+	dated := m.lateness.datedFrom(s.At)
+	r.Findings = diagnose(evidence{Facts: m.facts, Sample: s, first: m.first, lag: m.timeline.lag(core.Answerable, dated), saveTime: m.timeline.usualSaveTime(), losing: m.progress.losing(),
 		diskLackingBytes: m.disk.lackingBytes(), waits: m.waits, late: m.lateness.byStep(), cpu: m.cpu.lately(),
-		usualSteps: m.timeline.usualSteps(s.At)})
+		usualSteps: m.timeline.usualSteps(dated), rates: now.ratesSince(ago(int(lateWindow / time.Second)))})
 	if private {
 		for _, ban := range s.Peers.Bans {
 			r.Bans = append(r.Bans, api.Ban{ID: p2p.LibP2PID(ban.ID).String(), Reason: ban.Reason, UntilMs: unixMs(ban.Until)})

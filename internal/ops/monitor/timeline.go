@@ -121,13 +121,13 @@ func (t *Timeline) usualSaveTime() time.Duration {
 	return slices.Sorted(slices.Values(t.saves))[len(t.saves)/2]
 }
 
-// lag is the time from the dates of recent blocks until they took a step, or nil if none has.
-func (t *Timeline) lag(step core.Step, now time.Time) *api.Lag {
+// lag is the time from the dates of the blocks since a time until they took a step, or nil if none has.
+func (t *Timeline) lag(step core.Step, since time.Time) *api.Lag {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	var lags []float64
 	for _, b := range t.blocks {
-		if lag, ok := b.Steps[string(step)]; ok && b.TimeMs >= unixMs(now.Add(-lagWindow)) {
+		if lag, ok := b.Steps[string(step)]; ok && b.TimeMs >= unixMs(since) {
 			lags = append(lags, lag)
 		}
 	}
@@ -139,10 +139,10 @@ func (t *Timeline) lag(step core.Step, now time.Time) *api.Lag {
 }
 
 // usualSteps splits the median lag. A fetched block shows no end of its download, which then counts until it is saved.
-func (t *Timeline) usualSteps(now time.Time) (took stepTimes) {
+func (t *Timeline) usualSteps(since time.Time) (took stepTimes) {
 	var before time.Duration
-	for i, end := range [steps]core.Step{core.HeaderSeen, core.Complete, core.Saved, core.Answerable} {
-		lag := cmp.Or(t.lag(end, now), t.lag(core.Saved, now), &api.Lag{})
+	for i, end := range []core.Step{core.HeaderSeen, core.Complete, core.Saved, core.Answerable} {
+		lag := cmp.Or(t.lag(end, since), t.lag(core.Saved, since), &api.Lag{})
 		took[i] = max(0, time.Duration(lag.Median*float64(time.Millisecond))-before)
 		before += took[i]
 	}

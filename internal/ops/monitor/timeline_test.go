@@ -24,7 +24,7 @@ func TestTheBlocksOfAReorgDoNotCountAsLag(t *testing.T) {
 	timeline.HeadChanged(stages.HeadChange{Head: late, Removed: []*chain.Header{usual}, Added: []*chain.Header{early, late}}, stages.Live)
 	timeline.Passed(core.Answerable, late)
 	timeline.Passed(core.Answerable, block(4, 0))
-	if lag := timeline.lag(core.Answerable, now); lag.Blocks != 2 {
+	if lag := timeline.lag(core.Answerable, now.Add(-lagWindow)); lag.Blocks != 2 {
 		t.Errorf("the lag is over %d blocks", lag.Blocks)
 	}
 }
