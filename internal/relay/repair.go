@@ -270,7 +270,7 @@ func (r *repair) pausedAt(pt *part) (at time.Time) {
 func (r *repair) declined(p *peer, pt *part) {
 	q := pt.repair.requestOf(p)
 	if q != nil && q.open > 0 {
-		q.overdue = true
+		q.overdue, pt.attempt.declined = true, true
 		r.settle(q, q.open)
 		r.reviewBy(r.env.Now())
 	}

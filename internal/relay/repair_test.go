@@ -154,6 +154,26 @@ func TestANodeThatHasJustStartedDoesNotWaitForACheapBlockThatHasStalled(t *testi
 	}
 }
 
+func TestABlockIsFetchedOnceTheOnlyPeerHasDeclinedTheRestOfIt(t *testing.T) {
+	for peers, fetched := range map[int]bool{1: true, 2: false} {
+		n := newWorld(t).newNode()
+		n.link.Up = 1e6 / 8
+		p, b := n.suppliers(peers, 20*ms)[0], n.w.sign(large)
+		p.ignoresPulls = true
+		n.w.run(time.Second)
+		p.announce(b)
+		p.supply(b.segments[0], 0, 8)
+		n.w.await("a pull", time.Second, func() bool { return len(heardOf[*wire.Pull](p)) > 0 })
+		if !n.Deliver(b.Header) {
+			t.Fatal("it is fetched before the answer")
+		}
+		p.say(&wire.Decline{Segment: heardOf[*wire.Pull](p)[0].Segment})
+		if n.w.run(300 * ms); n.Deliver(b.Header) == fetched {
+			t.Errorf("with %d peers, fetched: %v", peers, !fetched)
+		}
+	}
+}
+
 func TestARelayThatHasFailedIsWaitedForLessUntilItDeliversAgain(t *testing.T) {
 	n := newWorld(t).newNode()
 	p := n.stranger()

@@ -52,6 +52,7 @@ type attempt struct {
 	activeAt     time.Time
 	headerAt     time.Time // when its header came
 	state        attemptState
+	declined     bool         // a pull of it has been
 	abandoned    bool         // it was closed for want of chunks, which may yet come
 	block        *chain.Block // see keep
 	keptAt       time.Time    // likewise
@@ -395,8 +396,10 @@ func (w *window) skipped(a *attempt) bool {
 // little, and may have just started too, or have fetched that block themselves.
 func (w *window) stallsUnproven(a *attempt) bool {
 	now := w.env.Now()
-	unproven := now.Sub(w.idleAt) < startTime || w.patience == leastPatience
-	return unproven && a.state == collecting && now.Sub(a.usefulAt) > startStall+w.mesh.fetchToll() && w.isCheap(a.header) && !w.env.Link().DownBusy
+	unproven := (now.Sub(w.idleAt) < startTime || w.patience == leastPatience) && w.isCheap(a.header)
+	// If its only peer has declined a pull, as for want of credit after a new connection, waiting is in vain whatever a fetch costs.
+	unproven = unproven || (a.declined && len(w.peers) == 1)
+	return unproven && a.state == collecting && now.Sub(a.usefulAt) > startStall+w.mesh.fetchToll() && !w.env.Link().DownBusy
 }
 
 func (w *window) isCheap(h *chain.Header) bool {
