@@ -9,8 +9,10 @@ import (
 	"time"
 
 	ma "github.com/multiformats/go-multiaddr"
+	madns "github.com/multiformats/go-multiaddr-dns"
 
 	"github.com/tessel-network/tessel/internal/cli"
+	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/ops/census"
 )
 
@@ -63,6 +65,9 @@ func (c *crawlCommand) config() (cfg census.Config, err error) {
 	}
 	for _, text := range c.Bootstrap {
 		name, err := ma.NewMultiaddr(text)
+		if err == nil && !madns.Matches(name) {
+			_, err = p2p.ParseAddress(context.Background(), text)
+		}
 		if err != nil {
 			return cfg, fmt.Errorf("bad --bootstrap %q: write it like /ip4/203.0.113.7/udp/7340/quic-v1/p2p/12D3KooW…", text)
 		}

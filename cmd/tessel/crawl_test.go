@@ -48,6 +48,7 @@ func TestACrawlShowsTheOpenNodesAndPeersShowsHowEachIsReached(t *testing.T) {
 	s.expect(crawl+hidden, "no node answered")
 	s.expect("crawl --genesis genesis.json --allow-net 127.99.0.0/16 --bootstrap "+first[0], "within --allow-net")
 	s.expect(crawl+"nonsense", "bad --bootstrap")
+	s.expect(crawl+first[0]+",/ip4/127.0.0.1/udp/1/quic-v1", "bad --bootstrap") // it lacks an id
 
 	address := fmt.Sprint("127.0.0.1:", testport.Reserve(t))
 	ctx, stop := context.WithCancel(t.Context())

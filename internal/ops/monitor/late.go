@@ -49,7 +49,7 @@ type lateness struct {
 	wasLive bool
 	before  Sample
 	waits   []lateWait // within lateWindow, oldest first
-	// resumedAt is the end of the last standstill. The blocks from before it seem to have had late headers.
+	// resumedAt is the end of the last standstill, or time without peers. The blocks from before it seem to have had late headers.
 	resumedAt time.Time
 }
 
@@ -72,6 +72,9 @@ func (l *lateness) follow(now Sample) {
 		l.waits, l.resumedAt = append(l.waits, lateWait{now.At, min(took, lateWindow), noStep}), now.At
 	case c.Head.Height < min(before.Target.Height, c.Target.Height):
 		l.waits = append(l.waits, lateWait{now.At, took, slowStep(before, now)})
+	}
+	if now.peers() == 0 {
+		l.resumedAt = now.At
 	}
 	l.before, l.wasLive = now, l.wasLive || c.Mode == stages.Live
 }

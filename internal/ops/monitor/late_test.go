@@ -84,7 +84,7 @@ func TestAPauseIsNotBlamedOnTheSequencerOrTheLink(t *testing.T) {
 		if second >= stop && second < resume {
 			continue
 		}
-		s := Sample{At: at(second), Chain: stages.Status{Mode: stages.Live, Head: headerAt(uint64(second), epoch)}}
+		s := Sample{At: at(second), Chain: stages.Status{Mode: stages.Live, Head: headerAt(uint64(second), epoch)}, Peers: e.Peers}
 		s.Chain.Target.Height = uint64(second)
 		l.follow(s)
 		dated := l.datedFrom(s.At)
@@ -93,5 +93,16 @@ func TestAPauseIsNotBlamedOnTheSequencerOrTheLink(t *testing.T) {
 		if f := lagging(e); (f != nil) != lately || lately && !strings.Contains(f.Summary, "stood still") {
 			t.Fatalf("after %d s: %+v", second, f)
 		}
+	}
+}
+
+func TestBlocksThatWereFetchedAfterAnOutageAreNotBlamedOnTheDisk(t *testing.T) {
+	e := healthy()
+	fetched := api.BlockSteps{TimeMs: unixMs(e.At), Steps: map[string]float64{"saved": 11_000, "answerable": 11_020}}
+	relayed := api.BlockSteps{TimeMs: unixMs(e.At), Steps: map[string]float64{"header_seen": 50, "complete": 90, "saved": 100, "answerable": 110}}
+	timeline := Timeline{blocks: append(slices.Repeat([]api.BlockSteps{fetched}, 20), slices.Repeat([]api.BlockSteps{relayed}, 10)...)}
+	e.lag, e.usualSteps = timeline.lag(core.Answerable, e.At), timeline.usualSteps(e.At)
+	if f := lagging(e); f == nil || !strings.Contains(f.Summary, "step is waiting for their headers") {
+		t.Errorf("%+v", f)
 	}
 }

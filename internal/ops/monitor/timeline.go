@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -138,13 +137,25 @@ func (t *Timeline) lag(step core.Step, since time.Time) *api.Lag {
 	return &api.Lag{Median: lags[len(lags)/2], Max: lags[len(lags)-1], Blocks: len(lags)}
 }
 
-// usualSteps splits the median lag. A fetched block shows no end of its download, which then counts until it is saved.
+// usualSteps adds up each block's own steps, since medians of blocks that came in different ways do not subtract.
+// A fetched block shows no end of its download, which then counts until it is saved.
 func (t *Timeline) usualSteps(since time.Time) (took stepTimes) {
-	var before time.Duration
-	for i, end := range []core.Step{core.HeaderSeen, core.Complete, core.Saved, core.Answerable} {
-		lag := cmp.Or(t.lag(end, since), t.lag(core.Saved, since), &api.Lag{})
-		took[i] = max(0, time.Duration(lag.Median*float64(time.Millisecond))-before)
-		before += took[i]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, b := range t.blocks {
+		if b.TimeMs < unixMs(since) {
+			continue
+		}
+		var beforeMs float64
+		for i, end := range []core.Step{core.HeaderSeen, core.Complete, core.Saved, core.Answerable} {
+			endMs, passed := b.Steps[string(end)]
+			if !passed {
+				endMs = b.Steps[string(core.Saved)]
+			}
+			endMs = max(endMs, beforeMs)
+			took[i] += time.Duration((endMs - beforeMs) * float64(time.Millisecond))
+			beforeMs = endMs
+		}
 	}
 	return took
 }
