@@ -9,8 +9,8 @@ Now a node behind such a one never catches up. On a hidden sequencer's pins that
 
 ## Fix
 
-The finding `low-upload-limit` is raised when peers use up a limit that is below twice the chain's rate. The changelog and the manual name the pins.
+The finding `low-upload-limit` is raised when peers use up a limit that is below twice the chain's rate, for each peer that is far behind. The changelog and the manual name the pins.
 
 ## Tests
 
-Three cases of the table in `internal/ops/monitor/diagnose_test.go`.
+Four cases of the table in `internal/ops/monitor/diagnose_test.go`.

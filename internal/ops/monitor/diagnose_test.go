@@ -138,6 +138,9 @@ var ailments = []struct {
 	{"low-upload-limit", func(e *evidence) { e.UploadLimit, e.rates = 100_000, rates{upload: 95_000, chain: 60_000} }},
 	{"", func(e *evidence) { e.UploadLimit, e.rates = 100_000, rates{upload: 30_000, chain: 100_000} }},
 	{"", func(e *evidence) { e.UploadLimit, e.rates = 100_000, rates{upload: 98_000, chain: 10_000} }},
+	{"low-upload-limit", func(e *evidence) {
+		e.UploadLimit, e.rates, e.Peers.Peers = 100_000, rates{upload: 98_000, chain: 20_000}, make([]peerset.PeerStatus, 6)
+	}},
 	{"lagging", func(e *evidence) { e.late[applyStep] = leastLate }},
 	{"cpu-quota", func(e *evidence) { e.cpu.over, e.cpu.QuotaCores, e.cpu.Throttled = lateWindow, 0.5, 4*time.Second }},
 	{"", func(e *evidence) { e.cpu.over, e.cpu.QuotaCores, e.cpu.Throttled = lateWindow, 4, time.Second }},

@@ -96,12 +96,17 @@ func (s second) ratesSince(before second) rates {
 
 // lowUploadLimit spares a node whose peers have others to turn to, as they then leave most of such a limit unused.
 func lowUploadLimit(e evidence) *api.Finding {
-	const usedUp, leastCopies = 0.75, 2
-	limit := float64(e.UploadLimit)
-	if limit == 0 || e.rates.upload < usedUp*limit || limit >= leastCopies*e.rates.chain {
+	const usedUp, leastCopies, farBehind = 0.75, 2, 32
+	limit, needy := float64(e.UploadLimit), 0
+	for _, p := range e.Peers.Peers {
+		if minus(e.Chain.Head.Height, p.Head) > farBehind {
+			needy++
+		}
+	}
+	if limit == 0 || e.rates.upload < usedUp*limit || limit >= leastCopies*e.rates.chain*float64(max(needy, 1)) {
 		return nil
 	}
 	return finding(api.Warning, "low-upload-limit",
-		fmt.Sprintf("Peers use up the upload limit of %s/s, and the chain grows by %s/s. Any that have no other supplier fall behind.", units.Bytes(limit), units.Bytes(e.rates.chain)),
+		fmt.Sprintf("Peers use up the upload limit of %s/s, and the chain grows by %s/s. Any that have no other supplier may never catch up.", units.Bytes(limit), units.Bytes(e.rates.chain)),
 		"If nodes depend on this one, raise --upload-limit to twice the chain's rate for each. It covers new blocks too, so a sequencer's node, or one that it pins, needs four times the peak.")
 }

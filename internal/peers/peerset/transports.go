@@ -176,6 +176,9 @@ func (t *transports) judgeIntake(now time.Time) {
 
 // promise is higher for a peer that is likelier to deliver, and then for one that this node has chosen.
 func (t *transports) promise(now time.Time, c *conn) (rank int) {
+	if !c.dialled() && c.version == "" { // release 28fb20fa skips the request to move
+		return -1
+	}
 	if t.judge.servedLately(now, c) || t.pins.has(c.ID) {
 		rank += 2
 	}

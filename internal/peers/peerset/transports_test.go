@@ -243,3 +243,25 @@ func TestAPeerOnTCPStaysThereWhileTheOthersLoseHeavily(t *testing.T) {
 		t.Error("it has stayed on TCP")
 	}
 }
+
+func TestATrialIsNotSpentOnInboundPeersOfTheReleaseThatCannotMove(t *testing.T) {
+	behind := false
+	r := newRig(t)
+	r.boot(Config{Lacking: func(time.Duration) bool { return behind }}, r.crowd(2, 2, near)[0])
+	r.run(30 * time.Second)
+	old := r.crowd(trialPeers, trialPeers, near)
+	for _, x := range old {
+		x.hidden = true
+		r.call(x, wire.ForRandom)
+	}
+	behind = true
+	r.each(2*intakeWindow, func() {
+		for _, x := range old {
+			x.peer.Loss = 0.3
+			r.Served(x.peer, 30_000)
+		}
+	})
+	if r.overTCP() != 2 {
+		t.Errorf("%d of the 2 peers that it has dialled were tried over TCP", r.overTCP())
+	}
+}
