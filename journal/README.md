@@ -147,6 +147,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [a-signer-to-deploy.md](a-signer-to-deploy.md) | Having a stock geth build a group's blocks, and a storm of wallets on the shipped programs |
 | [removed-transactions.md](removed-transactions.md) | Why followers keep no transaction, and how signers offer removed ones again |
 | [trial-of-wallets.md](trial-of-wallets.md) | Wallets against real signers under reorgs, kills and full disks, and five ways to lose a payment |
+| [trial-of-operators-networks.md](trial-of-operators-networks.md) | Moves between transports with latency, wrong diagnoses, the upload cap under a herd, and the crawler |
 | [second-client.md](second-client.md) | What writing a client from the specification alone found |
 | **The code** | |
 | [structure.md](structure.md) | Splitting the stages, and showing that nothing else changed |

@@ -68,4 +68,4 @@ Where listeners have lately been full, the best suppliers and those with a reser
 ## What is left
 
 A node that hovers 2 to 3 s behind is not helped until it stays beyond that: with half of UDP lost, that took 40 s in one run.
-A listener does not carry over the age and score of a peer that moves, and cannot move one of `28fb20fa` that has dialled it. No run had real latency.
+A listener does not carry over the age and score of a peer that moves, and cannot move one of `28fb20fa` that has dialled it. [A trial](trial-of-operators-networks.md) added latency.

@@ -808,5 +808,11 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3951](B3951-datagrams-from-the-wrong-address.md) | Datagrams leave from another address than was dialled | fixed |
 | [B3952](B3952-policed-udp.md) | A node whose UDP is policed falls behind for good, though TCP is free | fixed |
 | [B3990](B3990-repair-waits-without-advice.md) | A repair that waited for pruned blocks did not name the checkpoint that would end the wait | fixed |
+| [B4030](B4030-pause-blamed-on-the-sequencer.md) | A node that was paused blames the sequencer or its link | fixed |
+| [B4031](B4031-outage-blamed-on-the-disk.md) | After an outage of the network, `doctor` blames the disk | fixed |
+| [B4032](B4032-upload-limit-starves-in-silence.md) | An upload limit starves the nodes that depend on it, and `doctor` finds nothing | fixed |
+| [B4033](B4033-only-peer-declines-pulls.md) | After a move between transports, a node with one peer gets blocks 4 to 5 s late | fixed |
+| [B4034](B4034-crawl-ignores-a-bad-bootstrap.md) | `tessel crawl` ignores a bootstrap without an id | fixed |
+| [B4035](B4035-trial-spent-on-the-release.md) | A trial of TCP is spent on peers that cannot move | fixed |
 
 <!-- end of generated text -->

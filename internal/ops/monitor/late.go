@@ -36,7 +36,7 @@ const (
 )
 
 var slowSteps = [steps]struct{ doing, advice string }{
-	headerStep:   {"waiting for their headers", "If other nodes say so too, the sequencer is slow to release blocks, or its clock is behind. If not, this node's link is full, or all of its peers are late."},
+	headerStep:   {"waiting for their headers", "If other nodes say so too, the sequencer is slow to release blocks, or its clock is behind. If not, this node's link is full or was down, or all of its peers are late."},
 	downloadStep: {"downloading them", "See what else uses the link, or give it a faster one. If the link has room, its peers are slow: add a good one with `tessel peers add`."},
 	saveStep:     {"saving them", "Put blocks/ on a local SSD, and see what else is writing to it."},
 	applyStep:    {"applying them to the state", "Give it more cores, more memory or a faster disk under state/, or see what else uses them."},
