@@ -7,7 +7,7 @@ import (
 
 const (
 	// Fewer threads than fewestReaders leave even a slow disk idle while they wake. Each has two batches of reads.
-	fewestReaders = 2
+	fewestReaders, mostReaders = 2, queueCount / 2
 	// A save or a query waits in the disk's queue as long as a batch of reads does. That is kept between these.
 	shortWait, longWait = 1500 * time.Microsecond, 3 * time.Millisecond
 )

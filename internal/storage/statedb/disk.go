@@ -33,12 +33,11 @@ type disk struct {
 	precedence *precedence
 	asked      askedBuckets
 	// direct says that the state is too large for the page cache, which would only cost CPU.
-	direct       atomic.Bool
-	queues       chan *queue // nil without asynchronous I/O; set before direct first is
-	queuesTried  bool
-	queuesOpened int
-	reads        atomic.Int64
-	onRecord     func(kind int, p pointer) // if set, is told of each that is about to be read
+	direct      atomic.Bool
+	queues      chan *queue // nil without asynchronous I/O; set before direct first is
+	queuesTried bool
+	reads       atomic.Int64
+	onRecord    func(kind int, p pointer) // if set, is told of each that is about to be read
 
 	log *slog.Logger
 	// oneCopy says that only one copy of some pages is sound, since the last checkpoint.
@@ -346,6 +345,6 @@ func (d *disk) openQueues() {
 			return
 		}
 		queues <- q
-		d.queues, d.queuesOpened = queues, d.queuesOpened+1
+		d.queues = queues
 	}
 }

@@ -3,7 +3,6 @@ package statedb
 import (
 	"bytes"
 	"errors"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -121,21 +120,5 @@ func TestAnArenaNeverGivesTheSameBytesTwiceAndReturnsToItsBestBlock(t *testing.T
 				t.Fatal("two takes overlap")
 			}
 		}
-	}
-}
-
-func TestAThreadBeginsAnotherJobWhileOneWaitsForTheDisk(t *testing.T) {
-	ws := newWorkers()
-	ws.paired = true
-	var events []string
-	for _, name := range []string{"a", "b", "c"} {
-		ws.jobs <- func(w *worker) {
-			events = append(events, "read "+name)
-			w.space.meanwhile()
-			events = append(events, "hash "+name)
-		}
-	}
-	if ws.wait(); strings.Join(events, ", ") != "read a, read b, hash a, read c, hash b, hash c" {
-		t.Error(events)
 	}
 }

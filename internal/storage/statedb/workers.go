@@ -2,7 +2,6 @@ package statedb
 
 import (
 	"iter"
-	"slices"
 	"sync"
 
 	"github.com/tessel-network/tessel/internal/util/hugepages"
@@ -13,15 +12,13 @@ import (
 // long as a few writes. One goroutine at a time uses it.
 type workers struct {
 	own     *worker
+	idle    chan *worker
 	count   int
 	most    int  // of those are used; zero means all
 	paired  bool // see drain
 	huge    bool // see useHugePages
 	jobs    chan func(*worker)
 	running sync.WaitGroup
-
-	mu   sync.Mutex
-	idle []*worker // the last is used first, so that few have scratch memory, and that is in the cache
 
 	unsorted, inOrder []edit // room for those of a pass
 }
@@ -30,7 +27,7 @@ type workers struct {
 const maxWorkers = 64
 
 func newWorkers() *workers {
-	return &workers{own: new(worker), count: 1, jobs: make(chan func(*worker), 2*maxWorkers)}
+	return &workers{own: new(worker), count: 1, idle: make(chan *worker, maxWorkers), jobs: make(chan func(*worker), 2*maxWorkers)}
 }
 
 // alone is for a job that has jobs of its own.
@@ -40,10 +37,10 @@ func (w *worker) alone() *workers { return &workers{own: w, count: 1} }
 func (ws *workers) resize(count int) {
 	count = min(count, maxWorkers)
 	for ; ws.count < count; ws.count++ {
-		ws.idle = slices.Insert(ws.idle, 0, new(worker))
+		ws.idle <- new(worker)
 	}
 	for ; ws.count > count; ws.count-- {
-		ws.idle = slices.Delete(ws.idle, 0, 1)
+		<-ws.idle
 	}
 }
 
@@ -53,7 +50,7 @@ const readSpaceBytes = 1 << 20
 // useHugePages gives as many workers as fit some memory huge pages to read into, once. The system pins
 // a read's memory, and hands it to the disk, a page at a time. It is called while all are idle.
 func (ws *workers) useHugePages(bytes int64) {
-	count := min(ws.count, queueCount/2, int(bytes/(2*readSpaceBytes)))
+	count := min(ws.count, mostReaders, int(bytes/(2*readSpaceBytes)))
 	if ws.huge || count < fewestReaders {
 		return
 	}
@@ -66,8 +63,10 @@ func (ws *workers) useHugePages(bytes int64) {
 		}
 	}
 	give(ws.own)
-	for _, w := range slices.Backward(ws.idle) {
+	for range ws.count - 1 {
+		w := <-ws.idle
 		give(w)
+		ws.idle <- w
 	}
 }
 
@@ -80,21 +79,17 @@ func (ws *workers) start(alone bool, job func(*worker)) {
 	if len(ws.jobs) == cap(ws.jobs) {
 		ws.runNext(ws.own)
 	}
-	ws.jobs <- job
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	last := len(ws.idle) - 1
-	if last < 0 || ws.most > 0 && ws.count-len(ws.idle) >= ws.most {
+	if ws.jobs <- job; ws.most > 0 && ws.count-len(ws.idle) >= ws.most {
 		return
 	}
-	w := ws.idle[last]
-	ws.idle = ws.idle[:last]
-	ws.running.Go(func() {
-		ws.drain(w)
-		ws.mu.Lock()
-		defer ws.mu.Unlock()
-		ws.idle = append(ws.idle, w)
-	})
+	select {
+	case w := <-ws.idle:
+		ws.running.Go(func() {
+			ws.drain(w)
+			ws.idle <- w
+		})
+	default:
+	}
 }
 
 // drain runs jobs until none is left. If workers are paired, a partner runs others on the same thread while the first waits

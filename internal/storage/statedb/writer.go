@@ -176,10 +176,9 @@ func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*v
 // atDepth runs passes with as many workers as suit the disk, if that sets the pace.
 func (w *writer) atDepth(run func()) {
 	if w.direct.Load() && w.queues != nil {
-		// A worker keeps its queue while its partner runs, so one must be left for that.
-		w.workers.most, w.workers.paired, w.times = w.readers, w.readers < w.queuesOpened, taskTimes{}
+		w.workers.most, w.workers.paired, w.times = w.readers, true, taskTimes{}
 		defer func() {
-			w.workers.most, w.workers.paired, w.readers = 0, false, w.times.readers(w.readers, min(w.workers.count, queueCount))
+			w.workers.most, w.workers.paired, w.readers = 0, false, w.times.readers(w.readers, min(w.workers.count, mostReaders))
 		}()
 	}
 	run()
