@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// Fewer threads than fewestReaders leave even a slow disk idle while they wake. Each has two batches of reads.
-	fewestReaders, mostReaders = 2, queueCount / 2
+	// Fewer workers than minReaders leave even a slow disk idle while they wake.
+	minReaders = 3
 	// A save or a query waits in the disk's queue as long as a batch of reads does. That is kept between these.
 	shortWait, longWait = 1500 * time.Microsecond, 3 * time.Millisecond
 )
@@ -21,17 +21,17 @@ func (t *taskTimes) add(reading, all time.Duration) {
 	t.all.Add(int64(all))
 }
 
-// readers is how many threads the next pass should have, after one that had so many.
-// That sets the depth of the disk's queue: enough to keep it busy, and no more.
+// readers is how many workers the next pass should have, after one that had so many. Each has one batch of reads
+// at a time, so this is the depth of the disk's queue: enough to keep it busy, and no more.
 func (t *taskTimes) readers(had, most int) int {
 	tasks, reading := t.tasks.Load(), t.reading.Load()
 	computing := t.all.Load() - reading
 	switch {
-	case tasks < int64(4*had): // too few to fill the queue
-	case reading < tasks*int64(shortWait) || 2*reading < 3*computing: // reading includes the partner's computing
+	case tasks < int64(2*had): // too few to fill the queue
+	case reading < tasks*int64(shortWait) || reading < computing:
 		had++
-	case reading > tasks*int64(longWait) && reading > 3*computing:
+	case reading > tasks*int64(longWait) && reading > 2*computing:
 		had--
 	}
-	return min(max(had, fewestReaders), most)
+	return min(max(had, minReaders), most)
 }

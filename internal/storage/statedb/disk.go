@@ -231,7 +231,7 @@ func (d *disk) readTogether(kind int, wants []want, space *arena, direct bool) e
 	if direct && d.queues != nil && len(reads) > 1 {
 		for batch := range slices.Chunk(reads, queueReads) {
 			q := <-d.queues
-			q.readAll(batch, space.meanwhile)
+			q.readAll(batch)
 			d.queues <- q
 		}
 	}
@@ -279,8 +279,6 @@ type arena struct {
 	reads []read
 	// waiter is that of the query whose memory this is, or nil.
 	waiter Waiter
-	// meanwhile is other work for the thread, while a batch is being read. It may be nil.
-	meanwhile func()
 
 	// A block that is better than others is used first, and another is kept for what does not fit there.
 	best, other []byte

@@ -20,4 +20,4 @@ func newQueue() (*queue, error) { return nil, errors.ErrUnsupported }
 
 func (*queue) close() {}
 
-func (*queue) readAll([]read, func()) {}
+func (*queue) readAll([]read) {}

@@ -39,7 +39,6 @@ type worker struct {
 	extentBytes int64         // among the wants
 	reading     time.Duration // that they took
 	rewriter    rewriter
-	partner     *worker // see drain; may be nil
 }
 
 // step is one node of a task, in postorder.

@@ -47,8 +47,8 @@ func TestUpkeepWaitsForEveryPartOfABlockButNotForABacklog(t *testing.T) {
 
 func TestTheDepthOfReadsSettlesWhereTheDiskIsJustBusy(t *testing.T) {
 	const computing, most = time.Millisecond, 8
-	for batch, want := range map[time.Duration]int{50 * time.Microsecond: most, 500 * time.Microsecond: 5, 10 * time.Millisecond: fewestReaders} {
-		readers := fewestReaders + 1
+	for batch, want := range map[time.Duration]int{50 * time.Microsecond: most, 500 * time.Microsecond: 5, 10 * time.Millisecond: minReaders} {
+		readers := minReaders + 1
 		for range 20 {
 			var times taskTimes
 			for range 64 {

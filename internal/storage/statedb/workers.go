@@ -1,7 +1,6 @@
 package statedb
 
 import (
-	"iter"
 	"sync"
 
 	"github.com/tessel-network/tessel/internal/util/hugepages"
@@ -15,7 +14,6 @@ type workers struct {
 	idle    chan *worker
 	count   int
 	most    int  // of those are used; zero means all
-	paired  bool // see drain
 	huge    bool // see useHugePages
 	jobs    chan func(*worker)
 	running sync.WaitGroup
@@ -50,16 +48,15 @@ const readSpaceBytes = 1 << 20
 // useHugePages gives as many workers as fit some memory huge pages to read into, once. The system pins
 // a read's memory, and hands it to the disk, a page at a time. It is called while all are idle.
 func (ws *workers) useHugePages(bytes int64) {
-	count := min(ws.count, mostReaders, int(bytes/(2*readSpaceBytes)))
-	if ws.huge || count < fewestReaders {
+	count := min(ws.count, queueCount, int(bytes/readSpaceBytes))
+	if ws.huge || count < minReaders {
 		return
 	}
 	ws.huge = true
-	space := hugepages.Make(count * 2 * readSpaceBytes)
+	space := hugepages.Make(count * readSpaceBytes)
 	give := func(w *worker) {
 		if len(space) > 0 {
-			w.space, w.partnered().space = arena{best: space[:readSpaceBytes]}, arena{best: space[readSpaceBytes:][:readSpaceBytes]}
-			space = space[2*readSpaceBytes:]
+			w.space, space = arena{best: space[:readSpaceBytes]}, space[readSpaceBytes:]
 		}
 	}
 	give(ws.own)
@@ -85,37 +82,12 @@ func (ws *workers) start(alone bool, job func(*worker)) {
 	select {
 	case w := <-ws.idle:
 		ws.running.Go(func() {
-			ws.drain(w)
+			for ws.runNext(w) {
+			}
 			ws.idle <- w
 		})
 	default:
 	}
-}
-
-// drain runs jobs until none is left. If workers are paired, a partner runs others on the same thread while the first waits
-// for the disk, and the other way round. Half as many threads then keep the disk as busy, and they sleep far less.
-func (ws *workers) drain(w *worker) {
-	runAll := func(w *worker, meanwhile func()) {
-		for w.space.meanwhile = meanwhile; ws.runNext(w); {
-		}
-		w.space.meanwhile = nil
-	}
-	if !ws.paired || len(ws.jobs) < 2 {
-		runAll(w, nil)
-		return
-	}
-	resume, _ := iter.Pull(func(yield func(struct{}) bool) { runAll(w.partnered(), func() { yield(struct{}{}) }) })
-	runAll(w, func() { resume() })
-	for more := true; more; {
-		_, more = resume()
-	}
-}
-
-func (w *worker) partnered() *worker {
-	if w.partner == nil {
-		w.partner = new(worker)
-	}
-	return w.partner
 }
 
 func (ws *workers) runNext(w *worker) bool {
@@ -130,13 +102,14 @@ func (ws *workers) runNext(w *worker) bool {
 
 // wait returns once every job has ended, and runs some itself.
 func (ws *workers) wait() {
-	ws.drain(ws.own)
+	for ws.runNext(ws.own) {
+	}
 	ws.running.Wait()
 }
 
 func (ws *workers) each(n int, job func(w *worker, i int)) {
 	for i := range n {
-		ws.start(i == n-1 && !ws.paired, func(w *worker) { job(w, i) })
+		ws.start(i == n-1, func(w *worker) { job(w, i) })
 	}
 	ws.wait()
 }

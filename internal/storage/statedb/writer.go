@@ -106,7 +106,7 @@ func (w *writer) suit(root totals) {
 		w.openQueues()
 	}
 	if direct && count > 1 {
-		if count = max(count, fewestReaders); w.queues == nil {
+		if count = max(count, minReaders+1); w.queues == nil {
 			count = 3 * w.cores
 		}
 	}
@@ -176,10 +176,8 @@ func (w *writer) derive(v *version, p *pass, edits []edit, sweepBytes int64) (*v
 // atDepth runs passes with as many workers as suit the disk, if that sets the pace.
 func (w *writer) atDepth(run func()) {
 	if w.direct.Load() && w.queues != nil {
-		w.workers.most, w.workers.paired, w.times = w.readers, true, taskTimes{}
-		defer func() {
-			w.workers.most, w.workers.paired, w.readers = 0, false, w.times.readers(w.readers, min(w.workers.count, mostReaders))
-		}()
+		w.workers.most, w.times = w.readers, taskTimes{}
+		defer func() { w.workers.most, w.readers = 0, w.times.readers(w.readers, min(w.workers.count, queueCount)) }()
 	}
 	run()
 }
