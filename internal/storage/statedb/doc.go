@@ -33,7 +33,7 @@
 // Everything is a pass (pass.go), which is cut into tasks (task.go). A task reads its buckets in one batch,
 // describes its hashing, and then does that in batches too (circuit.go). Given a window of final blocks it
 // visits each bucket once, and yields the root after every block. A long replay spills its windows to disk (spill.go).
-// A backlog above finality goes in runs (run.go). As many threads read as keep the disk busy, two batches each (depth.go, workers.go).
+// A backlog above finality goes in runs (run.go). As many workers read at once as keep the disk busy (depth.go).
 // A key that is written again and again has its siblings remembered, and then needs no read (siblings.go).
 //
 // # How it is saved
