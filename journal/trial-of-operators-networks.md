@@ -49,7 +49,7 @@ Six newcomers wanted history or a snapshot from one capped node, over QUIC, TCP 
 ## What is left
 
 - **A policer a little above the chain's rate is never left, and may have no finding.** At 5.7 Mbit/s the median lag was 1.15 s and the worst 2.7, where TCP gives about 0.1.
-- **Under a cap that is too low for all of its dependants, none advances.** At 100 kB/s the six newcomers had at most one block after a minute. They subscribed to new blocks that they could not yet use, and those went before every answer.
+- **Under a cap that is too low for all of its dependants, they hardly advance** ([B4036](bugs/B4036-newcomers-starve-behind-a-cap.md)).
   One that had a checkpoint showed `unknown-certified-block`, though its peer had the header and was only slow.
 - A signer's clock that is 20 s behind shows as `lagging`, whose advice names it, and not as `signer-clock`.
 - A sequencer that has stopped has no finding until the head is older than `--max-head-age`.

@@ -814,5 +814,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4033](B4033-only-peer-declines-pulls.md) | After a move between transports, a node with one peer gets blocks 4 to 5 s late | fixed |
 | [B4034](B4034-crawl-ignores-a-bad-bootstrap.md) | `tessel crawl` ignores a bootstrap without an id | fixed |
 | [B4035](B4035-trial-spent-on-the-release.md) | A trial of TCP is spent on peers that cannot move | fixed |
+| [B4036](B4036-newcomers-starve-behind-a-cap.md) | Newcomers behind one capped supplier hardly advance | open |
 
 <!-- end of generated text -->
