@@ -28,7 +28,7 @@ Fetching early only in a connection's first 10 s was tried first, and left a blo
 
 - Of the 14 scripts that replay operators' reports, 13 pass. The other counts [two fsyncs in series](head-record.md#fewer-waits) for a block, which stands.
 - At round trips of 60 to 80 ms, a node with two peers recovered from UDP policed to 3 and to 4.4 Mbit/s, and from the loss of half. Its worst lags were 10.6, 7.0 and 12.9 s. A thin link at 100 ms moved nothing.
-- `doctor` named a slow state disk, a slow disk for blocks, a thin link, a signer's clock that was ahead, a firewall without state and a balancer. The balancer's clients were not told to open a port. Healthy nodes stayed quiet.
+- `doctor` named a slow state disk, a slow disk for blocks, a thin link, 40 hogs on its core, a signer's clock that was ahead, a firewall without state and a balancer. The balancer's clients were not told to open a port. Healthy nodes stayed quiet.
 - On `::1`, floods of 115,000 packets a second at each socket, of four kinds, made no block more than 20 ms late. A node stopped in 34 ms amid one.
 - The crawler found nodes of the release, without UDP and on IPv6, and no hidden one of either version. Five crawls leaked no descriptor. Versions are made printable where they come in, which was read and not run.
 
@@ -37,7 +37,7 @@ Six newcomers wanted history or a snapshot from one capped node, over QUIC, TCP 
 | Cap, kB/s | In 60 s | In the worst 10 s | In the worst second |
 |---|---|---|---|
 | 500 | 0.98 | 0.98 | 1.04 |
-| 100, two runs | 0.97, 0.98 | 0.99 | 1.06, 1.07 |
+| 100, the worst of three runs | 0.98 | 0.99 | 1.07 |
 | 100, as `1757ca8f` had the option | 2.73 | 3.66 | 6.27 |
 
 ## Changed tests
@@ -54,4 +54,5 @@ Six newcomers wanted history or a snapshot from one capped node, over QUIC, TCP 
 - A signer's clock that is 20 s behind shows as `lagging`, whose advice names it, and not as `signer-clock`.
 - A sequencer that has stopped has no finding until the head is older than `--max-head-age`.
 
-Not tried: fair queueing, which this kernel lacks; real liars against the crawler or the moves, whose code was only read; full listeners; `busy-cores`, which one hog did not provoke; and the findings during a reorg or a withheld block.
+Not tried: fair queueing, which this kernel lacks; real liars against the crawler or the moves, whose code was only read; full listeners; and the findings during a reorg or a withheld block.
+For the last, `lagging` would have advised a faster link beside `no-holder`, by its code. It no longer does.

@@ -129,6 +129,9 @@ func lagging(e evidence) *api.Finding {
 		took, summary = e.usualSteps, fmt.Sprintf("Blocks are answered from %s after their dates.", units.Ms(e.lag.Median))
 	}
 	slowest := slowSteps[slices.Index(took[:], slices.Max(took[:]))]
+	if slowest == slowSteps[downloadStep] && (e.peers() == 0 || stuck(e) != nil) {
+		slowest.advice = "No peer supplies them, so a faster link would not help. See to that first."
+	}
 	if e.starved() != "" || e.throttled() {
 		slowest.advice = "The node is short of processor time, which slows every step. See to that first."
 	}

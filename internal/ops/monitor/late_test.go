@@ -106,3 +106,11 @@ func TestBlocksThatWereFetchedAfterAnOutageAreNotBlamedOnTheDisk(t *testing.T) {
 		t.Errorf("%+v", f)
 	}
 }
+
+func TestABlockThatNobodySuppliesIsNotBlamedOnTheLink(t *testing.T) {
+	e := healthy()
+	e.late[downloadStep], e.Fetch.Stuck = leastLate, "no peer supplies the blocks at height 7"
+	if f := lagging(e); f == nil || !strings.HasPrefix(f.Advice, "No peer supplies") {
+		t.Errorf("%+v", f)
+	}
+}
