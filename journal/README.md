@@ -110,6 +110,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [state-salvage.md](state-salvage.md) | Keeping what is sound of a damaged state, and fetching only the rest |
 | [derived-finality.md](derived-finality.md) | Saving what each final header and each halt rests on, so that other terms take nothing back |
 | [one-repair.md](one-repair.md) | One way to repair the swept store, and taking a snapshot with one pass of hashing |
+| [paths-of-recovery.md](paths-of-recovery.md) | Recovery as five paths and one search, the matrix that tests it, and why it did not shrink |
 | [patching-at-the-head.md](patching-at-the-head.md) | Replacing a bad sector from a peer while the node stays live, and why any block's keys will do |
 | [cheaper-packets.md](cheaper-packets.md) | What a block costs outside the state, and why the node does not use Go's timers |
 | [one-reader.md](one-reader.md) | One goroutine for the sockets and the timers, what a block and a query still cost, and a cure for queries that lost |

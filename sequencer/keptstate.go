@@ -2,8 +2,6 @@ package sequencer
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
 
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/durable"
@@ -22,11 +20,7 @@ func (s *Sequencer) hasKeptState() (bool, error) {
 	if s.cfg.Dir == "" {
 		return false, nil
 	}
-	_, err := s.cfg.FS.Stat(s.inDir(keptDir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
+	return durable.Exists(s.cfg.FS, s.inDir(keptDir))
 }
 
 // keepState gives the files of the closed state second names, unless that is itself an unfinished replacement.
@@ -45,7 +39,7 @@ func (s *Sequencer) keepState() error {
 		return err
 	}
 	s.keepsState = true
-	return cmp.Or(files.Rename(draft, s.inDir(keptDir)), durable.SyncDir(files, s.cfg.Dir))
+	return durable.Rename(files, draft, s.inDir(keptDir))
 }
 
 // dropKeptState deletes the old state, if the one in use has checked and saved a root that is as high.
@@ -55,18 +49,15 @@ func (s *Sequencer) dropKeptState() error {
 	if !s.keepsState {
 		return nil
 	}
-	files, draft := s.cfg.FS, s.inDir(draftDir)
-	if _, height, _ := statedb.HeightOf(files, s.inDir(keptDir)); s.state.Head().Height < max(height, 1) || s.state.Damage() != nil {
+	if _, height, _ := statedb.HeightOf(s.cfg.FS, s.inDir(keptDir)); s.state.Head().Height < max(height, 1) || s.state.Damage() != nil {
 		return nil
 	}
-	if err := cmp.Or(s.state.Flush(), files.RemoveAll(draft)); err != nil {
-		return err
+	err := s.state.Flush()
+	if err == nil {
+		err = durable.RemoveDir(s.cfg.FS, s.inDir(keptDir), s.inDir(draftDir))
 	}
-	if err := files.Rename(s.inDir(keptDir), draft); err != nil {
-		return err
-	}
-	s.keepsState = false
-	return cmp.Or(durable.SyncDir(files, s.cfg.Dir), files.RemoveAll(draft))
+	s.keepsState = err != nil
+	return err
 }
 
 // takeBackKeptState puts the old state in the place of a replacement that has nothing yet. A crash leaves it in keptDir.

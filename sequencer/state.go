@@ -149,7 +149,7 @@ func (s *Sequencer) salvageState(ctx context.Context, damage error) (bool, error
 	final, _, err := s.cfg.Node.StateChunk(ctx, proof.Prefix{Len: proof.MaxPrefixBits})
 	if err != nil && (errors.Is(err, api.ErrNotLive) || !s.nodeAnswers(ctx)) {
 		return false, err
-	} else if err != nil || final.Height == 0 { // a node of the first release serves no state
+	} else if err != nil || final.Height == 0 { // it has no state to supply
 		return false, nil
 	}
 	if s.stateClosed {

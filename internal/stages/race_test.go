@@ -479,3 +479,16 @@ func TestAPowerCutAnywhereInAnEarlyDownloadSparesNoRoot(t *testing.T) {
 		}
 	}
 }
+
+func TestTheChunksOfAnEarlyDownloadAreSavedWithinTwoSeconds(t *testing.T) {
+	t.Parallel()
+	n, from, _ := away(t, 100)
+	n.size = largeStateBytes
+	fetchingEarly(n, from)
+	fetched, _ := n.state.Aside()
+	n.pass(2 * time.Second)
+	n.cutPower()
+	if saved, _ := n.state.Aside(); !slices.Equal(saved.Missing, fetched.Missing) {
+		t.Errorf("it lacked %v, and after a power cut it has %+v", fetched.Missing, saved)
+	}
+}

@@ -9,18 +9,8 @@ import (
 // A download may begin in incomingDir while the state at the top is still in use, so that the link does not idle while
 // the node waits for a block. It is only written to. Whatever else touches that directory closes it first.
 
-const (
-	// earlyMemoryBytes is enough, since an import keeps its tree on disk.
-	earlyMemoryBytes = 8 << 20
-	// earlySaveChunks share their fsyncs.
-	earlySaveChunks = 16
-)
-
-// early is such a download. OnDisk.dropping guards it.
-type early struct {
-	store  *statedb.Store // nil unless it is open
-	chunks int
-}
+// earlyMemoryBytes is enough, since an import keeps its tree on disk.
+const earlyMemoryBytes = 8 << 20
 
 // ImportBeside implements State.
 func (d *OnDisk) ImportBeside(chunk *statedb.Verified) (err error) {
@@ -28,38 +18,49 @@ func (d *OnDisk) ImportBeside(chunk *statedb.Verified) (err error) {
 	defer d.swap.RUnlock()
 	d.dropping.Lock()
 	defer d.dropping.Unlock()
-	e := &d.early
-	if d.closed || d.using != topDir || d.lackingBytes(0) > 0 || (e.store == nil && d.aside.Load() != nil) {
+	if d.closed || d.using != topDir || d.lackingBytes(0) > 0 || (d.early == nil && d.aside.Load() != nil) {
 		return ErrNoRoom
 	}
-	if e.store == nil {
+	if d.early == nil {
 		o := d.options
 		o.Dir, o.Grant, o.MemoryBytes = d.path(incomingDir), nil, earlyMemoryBytes
 		if err = d.removeIncoming(); err != nil { // which can only be empty or damaged
 			return err
 		}
-		if e.store, err = statedb.Open(o); err != nil {
+		if d.early, err = statedb.Open(o); err != nil {
 			return err
 		}
 	}
-	if err := e.store.ImportVerified(chunk); err != nil {
+	if err := d.early.ImportVerified(chunk); err != nil {
 		return err
 	}
-	d.aside.Store(asideOf(e.store))
-	if e.chunks++; e.chunks%earlySaveChunks > 0 {
+	d.aside.Store(asideOf(d.early))
+	return nil
+}
+
+// saveEarly makes its chunks durable. The caller holds swap for reading.
+func (d *OnDisk) saveEarly() error {
+	d.dropping.Lock()
+	defer d.dropping.Unlock()
+	if d.early == nil {
 		return nil
 	}
-	return e.store.Flush()
+	return unlessCorrupt(d.early.Flush())
 }
 
 // closeEarly saves and closes it. The caller holds swap, or else dropping.
 func (d *OnDisk) closeEarly() error {
-	store := d.early.store
-	if d.early = (early{}); store == nil {
+	store := d.early
+	if d.early = nil; store == nil {
 		return nil
 	}
-	if err := store.Close(); !errors.Is(err, statedb.ErrCorrupt) {
-		return err
+	return unlessCorrupt(store.Close())
+}
+
+// unlessCorrupt drops the damage of a store that is not to stay in use. The next to open it meets that again.
+func unlessCorrupt(err error) error {
+	if errors.Is(err, statedb.ErrCorrupt) {
+		return nil
 	}
-	return nil // the next to open it meets that again
+	return err
 }

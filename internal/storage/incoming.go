@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"math"
 	"slices"
 
@@ -186,7 +185,7 @@ func (d *OnDisk) SaveImport() error {
 	d.swap.RLock()
 	defer d.swap.RUnlock()
 	if _, importing := d.Importing(); d.closed || !importing {
-		return nil
+		return d.saveEarly()
 	}
 	return d.Flush()
 }
@@ -288,26 +287,10 @@ func (d *OnDisk) removeReplay() error {
 	return d.remove(replayDir)
 }
 
-// remove deletes a directory. A crash leaves all of it or none.
 func (d *OnDisk) remove(dir string) error {
-	if exists, err := d.has(dir); !exists {
-		return err
-	}
-	if err := d.removeDiscarded(); err != nil {
-		return err
-	}
-	if err := d.rename(dir, discardedDir); err != nil {
-		return err
-	}
-	return d.removeDiscarded()
+	return durable.RemoveDir(d.options.FS, d.path(dir), d.path(discardedDir))
 }
 
 func (d *OnDisk) removeDiscarded() error {
-	if _, err := d.options.FS.Stat(d.path(discardedDir)); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err := d.options.FS.RemoveAll(d.path(discardedDir)); err != nil {
-		return err
-	}
-	return durable.SyncDir(d.options.FS, d.options.Dir)
+	return durable.RemoveAll(d.options.FS, d.path(discardedDir))
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -155,14 +154,14 @@ func (d *OnDisk) TakeOver() error {
 // takeOver makes the replacement that is in use the state. The caller holds swap.
 func (d *OnDisk) takeOver() error {
 	d.closed = true
-	if err := d.Store().Close(); err != nil && !errors.Is(err, statedb.ErrCorrupt) {
+	if err := unlessCorrupt(d.Store().Close()); err != nil {
 		return err
 	}
 	if d.using == replayDir {
 		if err := d.removeIncoming(); err != nil {
 			return err
 		}
-		if err := d.rename(replayDir, incomingDir); err != nil {
+		if err := durable.Rename(d.options.FS, d.path(replayDir), d.path(incomingDir)); err != nil {
 			return err
 		}
 	}
@@ -192,7 +191,7 @@ func (d *OnDisk) use(dir string) error {
 		d.kept.Store(k)
 	}
 	d.closed = true
-	if err := d.Store().Close(); err != nil && !errors.Is(err, statedb.ErrCorrupt) {
+	if err := unlessCorrupt(d.Store().Close()); err != nil {
 		return err
 	}
 	return d.openIn(dir)
@@ -276,17 +275,4 @@ func (d *OnDisk) bytesIn(dir string) int64 {
 	return bytes
 }
 
-func (d *OnDisk) has(name string) (bool, error) {
-	_, err := d.options.FS.Stat(d.path(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-func (d *OnDisk) rename(from, to string) error {
-	if err := d.options.FS.Rename(d.path(from), d.path(to)); err != nil {
-		return err
-	}
-	return durable.SyncDir(d.options.FS, d.options.Dir)
-}
+func (d *OnDisk) has(name string) (bool, error) { return durable.Exists(d.options.FS, d.path(name)) }

@@ -34,11 +34,11 @@ type OnDisk struct {
 	replaying      atomic.Bool          // see ReplayBegun
 	unfit          bool                 // the state at the top is not to be opened
 	holds          holds
-	early          early
+	early          *statedb.Store // nil unless such a download is open; see early.go
 
 	// swap is held for reading while a view is open, so that its files stay open.
 	swap     sync.RWMutex
-	dropping sync.Mutex // held by dropUnused and ImportBeside
+	dropping sync.Mutex // held by dropUnused, and guards early
 	closed   bool
 	using    string // the directory of the store in use; see kept.go
 }

@@ -13,6 +13,18 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
+// What each release stored, and the one place that takes it up. Later releases have all that is not listed, and
+// e2e/releases has the files of each. Only the first two rows have a version on disk; the others are known by their content.
+//
+//	up to     stored                                                 taken up by
+//	d759740e  state/ in format 6                                     package migrate
+//	d759740e  a tail file, and a progress with no version            blockstore/migrate.go
+//	3a3940b7  a moved chain that begins at height 0                  finality.Plan.dropOrigin
+//	3a3940b7  a salvage that is not marked as one                    recovery's replaceUntilFinal
+//	3a3940b7  a manifest with no samples of its files                statedb/derivedsamples.go
+//	3a3940b7  no record of --state-history                           offline.Data.stateHistory
+//	28fb20fa  no record of --history                                 node/retention.go
+
 // Open opens a block store and its state. Any migration of the state comes first, under the store's lock. So until
 // that has succeeded the directory is as its release left it, and that release can still run on it.
 func Open(ctx context.Context, blocks blockstore.Options, state statedb.Options) (*blockstore.Store, *OnDisk, error) {

@@ -161,7 +161,7 @@ type State interface {
 	ImportBeside(chunk *statedb.Verified) error
 	RestartImport(height uint64) error
 	ResumeImport(attempt int) error
-	// SaveImport makes the chunks so far durable. It may be called beside any other method.
+	// SaveImport makes the chunks of either durable. It may be called beside any other method.
 	SaveImport() error
 	Importing() (statedb.Progress, bool)
 	FinishImport(ctx context.Context, blocks statedb.Blocks, end chain.Ref, root chain.Hash, base chain.Ref) error

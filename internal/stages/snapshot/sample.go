@@ -29,6 +29,7 @@ type sample struct {
 	missing   []proof.Prefix
 	answered  bool
 	keepAbove uint64 // unless zero, chunks above this height are kept; see BeginEarly
+	unsaved   unsaved
 }
 
 // BeginSample has the state asked for at a final height or later, though none is imported. A
@@ -55,8 +56,8 @@ func (s *Syncer) addToSample(chunk *statedb.Verified, done func(error)) {
 	s.loop.Do(machine.Apply, importCost(len(chunk.Entries)), func() { err = s.state.ImportBeside(chunk) }, func() {
 		if errors.Is(err, storage.ErrNoRoom) || errors.Is(err, statedb.ErrCorrupt) { // which says nothing of the state in use
 			p.Unkept = true
-		} else {
-			s.loop.Succeeded(err)
+		} else if s.loop.Succeeded(err) {
+			s.saveSoon(&p.unsaved)
 		}
 		done(nil)
 	})

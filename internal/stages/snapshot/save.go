@@ -21,36 +21,51 @@ type unsaved struct {
 	waiting time.Time // of those for the next
 }
 
-// Busy reports that saving chunks has fallen behind, so that no more should be asked for.
-func (s *Syncer) Busy() bool {
-	if s.download == nil {
+// unsaved is that of the download or the early one, or nil if there is neither.
+func (s *Syncer) unsaved() *unsaved {
+	switch {
+	case s.download != nil:
+		return &s.download.unsaved
+	case s.sample != nil:
+		return &s.sample.unsaved
+	}
+	return nil
+}
+
+// Busy reports that saving chunks has fallen behind, so that nothing more should be asked for. An early
+// download only asks for no more chunks, since it must not keep out the block that would make it needless.
+func (s *Syncer) Busy() bool { return s.download != nil && s.savesLag() }
+
+func (s *Syncer) savesLag() bool {
+	u := s.unsaved()
+	if u == nil {
 		return false
 	}
-	oldest := cmp.Or(s.download.unsaved.saving, s.download.unsaved.waiting)
+	oldest := cmp.Or(u.saving, u.waiting)
 	return !oldest.IsZero() && s.loop.Now().Sub(oldest) > maxUnsavedAge
 }
 
 // saveSoon has a chunk that was just imported made durable.
-func (s *Syncer) saveSoon(d *download) {
-	if !d.unsaved.waiting.IsZero() {
+func (s *Syncer) saveSoon(u *unsaved) {
+	if !u.waiting.IsZero() {
 		return
 	}
-	d.unsaved.waiting = s.loop.Now()
-	if d.unsaved.saving.IsZero() {
-		s.loop.After(saveDelay, func() { s.save(d) })
+	u.waiting = s.loop.Now()
+	if u.saving.IsZero() {
+		s.loop.After(saveDelay, func() { s.save(u) })
 	}
 }
 
-func (s *Syncer) save(d *download) {
-	if s.download != d {
+func (s *Syncer) save(u *unsaved) {
+	if s.unsaved() != u {
 		return
 	}
-	d.unsaved = unsaved{saving: d.unsaved.waiting}
+	*u = unsaved{saving: u.waiting}
 	var err error
 	s.loop.Do(machine.Chore, machine.Cost{}, func() { err = s.state.SaveImport() }, func() {
-		d.unsaved.saving = time.Time{}
-		if s.download == d && s.loop.Succeeded(err) && !d.unsaved.waiting.IsZero() {
-			s.loop.After(max(saveDelay-s.loop.Now().Sub(d.unsaved.waiting), 0), func() { s.save(d) })
+		u.saving = time.Time{}
+		if s.unsaved() == u && s.loop.Succeeded(err) && !u.waiting.IsZero() {
+			s.loop.After(max(saveDelay-s.loop.Now().Sub(u.waiting), 0), func() { s.save(u) })
 		}
 	})
 }

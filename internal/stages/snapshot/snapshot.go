@@ -287,6 +287,9 @@ func CheckpointAdvice(final blockstore.Run) string {
 // imported, and the lowest height at which a chunk will do.
 func (s *Syncer) Missing() (minHeight uint64, prefixes []proof.Prefix) {
 	if s.sample != nil && !s.loop.Stopped() {
+		if s.download == nil && s.savesLag() {
+			return 0, nil
+		}
 		return s.sample.minHeight, s.sample.missing
 	}
 	d := s.download
@@ -473,7 +476,7 @@ func (s *Syncer) importChunk(h *chain.Header, chunk *statedb.Verified, done func
 		d.importing = d.importing[1:]
 		if s.loop.Succeeded(err) {
 			d.Progress, d.salvaging = progress, false
-			s.saveSoon(d)
+			s.saveSoon(&d.unsaved)
 			s.counters.BytesImported += uint64(len(chunk.Entries))
 		}
 		done(err)

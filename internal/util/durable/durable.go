@@ -120,3 +120,46 @@ func LinkFiles(fs vfs.FS, from, to string, wanted func(name string) bool) error 
 	}
 	return SyncDir(fs, to)
 }
+
+// Exists reports whether anything has a path.
+func Exists(fs vfs.FS, path string) (bool, error) {
+	_, err := fs.Stat(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Rename gives a file or a directory another name in the same directory, which survives a power cut.
+func Rename(fs vfs.FS, from, to string) error {
+	if err := fs.Rename(from, to); err != nil {
+		return err
+	}
+	return SyncDir(fs, fs.PathDir(to))
+}
+
+// RemoveDir deletes a directory, if it exists. A power cut leaves all of it, or else a part
+// under the path trash, which is beside it and should be deleted at the next start.
+func RemoveDir(fs vfs.FS, dir, trash string) error {
+	if exists, err := Exists(fs, dir); !exists {
+		return err
+	}
+	if err := RemoveAll(fs, trash); err != nil {
+		return err
+	}
+	if err := Rename(fs, dir, trash); err != nil {
+		return err
+	}
+	return RemoveAll(fs, trash)
+}
+
+// RemoveAll deletes a path and all below it, if it exists. A power cut meanwhile may leave any part.
+func RemoveAll(fs vfs.FS, path string) error {
+	if _, err := fs.Stat(path); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err := fs.RemoveAll(path); err != nil {
+		return err
+	}
+	return SyncDir(fs, fs.PathDir(path))
+}
