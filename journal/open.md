@@ -62,8 +62,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 Those that could have lost data or answered wrongly [have been tried](fates.md#sightings-that-were-settled-later). By reading, the rest cost only time or memory.
 
-- **A starved node waits longer for its roots than at `345deb1d`.** With two fifths of its machine's CPU withheld, one was 1.7 s behind at the peak [in one run of three](where-the-time-goes.md#on-eleven-machines-again), after B3740's fix. It has not been shown on one machine.
-- **The state's own heap can pass its share while a node is behind:** 411 MB of about 320, [in one run](keeping-the-disk-busy.md#what-grows-in-the-ten-minutes). That was not traced, and has no test. If the excess grows with the state, it could have a large node killed.
 - One start of a node after a power cut [hung for 40 s](trial-of-sending-ahead.md), in about 400. No log was kept.
 - On seed 81, `fast-day` often misses its limit of 700 ms just after the failover. Two draws gave 747 and 772 ms, and with B3760's fix 672 and 786. So that bug is not the cause, which has not been traced.
 - `store_storm.py` reports "P95 save failed" for a node that rightly has no final state yet. The job `store-storm` has not met that with its seed, but could.

@@ -15,6 +15,8 @@ Each row is one real run of the three builds side by side, on a busy machine, wi
 | 0.58; 150 ms | 118; 155 | 1,532; 1,941 | 156; 180 |
 | 0.70; 250 ms | 78; 108 | 1,475; 2,251 | 91; 144 |
 
+A whole node with 340 MB of state, 0.88 cores and syncs of 20 ms took 2,009 to 4,177 ms at p99 from the last byte to an answer, and 249 to 847 once fixed. That is three runs of each in turn, with [patched pages](../patched-pages.md) too. It has not been run again on many machines.
+
 ## Cause
 
 1. The sweep gives way to blocks, and a starved node always has one. It counted as late only with 32 MB due, which was half of this state. A write hashes every group of its bucket in which a leaf waits, so blocks grew dearer, and the sweep got still less time.

@@ -83,7 +83,7 @@ func (b budget) recentBytes() int64 { return b.treeBytes() + b.bytes()/128 }
 func (b budget) versionBytes() int64 { return b.bytes() / 8 * 7 }
 
 // keptBytes of the heap stay when memory is given back. They have room for the tree, and for the gaps in it.
-func (b budget) keptBytes() int64 { return b.bytes() / 16 * 15 }
+func (b budget) keptBytes() int64 { return b.bytes() / 32 * 29 }
 
 func (b budget) cachedRecords() int { return max(int(b.bytes()/64)/(b.tableLeaves*leafBytes), 64) }
 
