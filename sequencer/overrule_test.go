@@ -169,3 +169,46 @@ func TestTheNextBlockOutweighsEveryHeaderThatWasOverruled(t *testing.T) {
 		g.wantNodesAt(a.seal(1))
 	})
 }
+
+// A watcher would otherwise certify the thief's block, which no rules record can then void.
+func TestARunningSignerNeitherBuildsOnNorSettlesAThiefsChildOfItsLastBlock(t *testing.T) {
+	withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {
+		tip := m.seal(2)
+		stolen := g.foreignChild(tip, 1)
+		for _, m := range g.members {
+			m.hear([]*chain.Block{stolen})
+		}
+		if _, err := m.Extend(g.Context(), emptyDraft()); !errors.Is(err, sequencer.ErrNodeBehind) {
+			g.Fatal("beside that block it has answered", err)
+		}
+		for range 3 {
+			for _, m := range g.members {
+				if g.elect(m); m.leads() && m.Head().Ref() != tip.Ref() {
+					g.Fatal("it would build on block", m.Head().Ref())
+				}
+				g.wantError(m.Settle(g.Context(), stolen.Header.Ref()), "not settling")
+			}
+		}
+		g.overrule(m, stolen.Header)
+		g.elect(m)
+		next := m.seal(1)
+		if next.ParentRef() != tip.Ref() {
+			g.Fatal("it has signed a child of block", next.ParentRef())
+		}
+		g.wantNodesAt(next)
+	})
+}
+
+func TestAGroupThatHasStoppedBesideAThiefsBranchSaysHowToCertifyItsOwn(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, m, _, _ *fakeMember) {
+		fork, tip := m.seal(1), m.seal(1)
+		m.hear([]*chain.Block{g.foreignChild(fork, 1<<40)})
+		_, _ = m.Extend(g.Context(), emptyDraft())
+		for range 2 {
+			g.elect(m)
+			m.leads()
+		}
+		g.elect(m)
+		g.wantError(m.Settle(g.Context(), tip.Ref()), "force a certificate")
+	})
+}

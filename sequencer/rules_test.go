@@ -608,3 +608,21 @@ func TestALeaderWhoseFileLacksARotationTakesNoLateRecord(t *testing.T) {
 		g.wantRefusal(old, late, false, "changes the key of block 5")
 	})
 }
+
+// A node takes 2 s over a record if one of its peers has just died, as the last leader's node may have.
+func TestAFailoverDoesNotWaitForANodeToTakeARotation(t *testing.T) {
+	withRules(t, func(g *fakeGroup, m *fakeMember) {
+		heir := last(g.members)
+		if heir == m {
+			return
+		}
+		tip := m.seal(3)
+		g.wantNodesAt(tip)
+		heir.ruled().slow = 2 * time.Second
+		g.check(m.SubmitRules(g.Context(), recordFor(1, tip.Height+5, nextKey), false))
+		if g.elect(heir); !heir.leads() {
+			g.Fatal("it has not taken over within a second")
+		}
+		g.wantNodesAt(heir.seal(10))
+	})
+}

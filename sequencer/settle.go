@@ -32,7 +32,9 @@ func (c commands) Settle(ctx context.Context, block chain.Ref) error {
 	a.lock()
 	tip, moves := c.committedTip(), a.moves
 	a.unlock()
-	if tip == nil {
+	if stop := c.conflict(); tip == nil && stop != nil {
+		return refused(fmt.Errorf("the signers have stopped, and settle nothing until you overrule, or force a certificate: %v", stop))
+	} else if tip == nil {
 		return refused(errNotBuilding)
 	}
 	if err := c.checkSettleable(ctx, tip.Ref(), block); err != nil { // without the lock, so that blocks go on
