@@ -809,6 +809,9 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3952](B3952-policed-udp.md) | A node whose UDP is policed falls behind for good, though TCP is free | fixed |
 | [B3990](B3990-repair-waits-without-advice.md) | A repair that waited for pruned blocks did not name the checkpoint that would end the wait | fixed |
 | [B3991](B3991-early-download-saved-by-count.md) | A power cut could lose all of a download that had begun during the wait for a block | fixed |
+| [B4010](B4010-signers-built-on-a-thiefs-block.md) | Running signers built on a thief's block, which the watcher would then have certified | fixed |
+| [B4011](B4011-revocation-waited-for-a-settle.md) | The runbook for a stolen key waited for a command that could never succeed | fixed |
+| [B4012](B4012-failover-waited-for-a-rotation.md) | A failover just after a rules record stopped the chain for over 2 s | fixed |
 | [B4030](B4030-pause-blamed-on-the-sequencer.md) | A node that was paused blames the sequencer or its link | fixed |
 | [B4031](B4031-outage-blamed-on-the-disk.md) | After an outage of the network, `doctor` blames the disk | fixed |
 | [B4032](B4032-upload-limit-starves-in-silence.md) | An upload limit starves the nodes that depend on it, and `doctor` finds nothing | fixed |

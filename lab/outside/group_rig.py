@@ -1,5 +1,5 @@
 """A group of signers: machines that each have a disk, a node and the program in member/, with clients and finality."""
-import bisect, contextlib, functools, itertools, json, os, random, re, signal, socket, ssl, subprocess, threading, time
+import bisect, contextlib, fcntl, functools, itertools, json, os, queue, random, re, signal, socket, ssl, struct, subprocess, threading, time
 from datetime import datetime
 
 from cryptography import x509
@@ -50,6 +50,29 @@ def add_rules_key(net: Net) -> None:
     with open(net.genesis, "w") as f:
         json.dump(genesis | {"rules": {"keys": [new_key(net, "rules.key")], "threshold": 1}}, f)
     net.source.start()
+
+
+def hold_apart(round_trip: float) -> None:
+    """Delays each packet between two members by half of some seconds. One that is on its way outlives its sender."""
+    device, members = os.open("/dev/net/tun", os.O_RDWR), "127.192.0.0/10"
+    fcntl.ioctl(device, 0x400454ca, struct.pack("16sH", b"far", 0x1001))  # TUNSETIFF, with IFF_TUN and IFF_NO_PI
+    shell(f"""cd /proc/sys/net/ipv4/conf && echo 1 > far/route_localnet && echo 1 > far/accept_local && echo 0 > far/rp_filter && echo 0 > all/rp_filter &&
+        ip link set far up mtu 65000 txqueuelen 10000 && ip route add {members} dev far table 7 &&
+        ip rule add pref 2 lookup local && ip rule del pref 0 && ip rule add pref 1 iif lo from {members} to {members} lookup 7""")
+    under_way: queue.SimpleQueue[tuple[bytes, float]] = queue.SimpleQueue()
+
+    def take() -> None:
+        while True:
+            under_way.put((os.read(device, 1 << 16), time.monotonic() + round_trip / 2))
+
+    def give() -> None:
+        while True:
+            packet, due = under_way.get()
+            if (early := due - time.monotonic()) > 0:
+                time.sleep(early)
+            os.write(device, packet)
+    background(take)
+    background(give)
 
 
 def write_key(path, seed):
@@ -335,8 +358,8 @@ class Group:
         ways = [(these, those)] * (how != "receive") + [(those, these)] * (how in ("both", "receive"))
         self.drop(*(f"ip saddr {a.ip} ip daddr {b.ip}" + f" tcp dport {GROUP_PORT}" * (how == "dial") for xs, ys in ways for a in xs for b in ys))
 
-    def reconnect(self):
-        nft("flush chain ip cuts arriving")
+    def reconnect(self, *but: str) -> None:
+        nft("\n".join(["flush chain ip cuts arriving", *(f"add rule ip cuts arriving {match} drop" for match in but)]))
 
     @contextlib.contextmanager
     def outnumbered(self, machines, heard=False):

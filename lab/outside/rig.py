@@ -1,5 +1,6 @@
 """Real nodes, a signer that feeds one of them, and clients that judge every reply of the others against model.py."""
 import base64, collections, contextlib, fcntl, http.client, json, os, random, re, shutil, signal, socket, struct, subprocess, sys, threading, time, traceback
+from collections.abc import Iterator
 
 import model
 
@@ -99,6 +100,15 @@ class Disk:
         with contextlib.ExitStack() as stack:
             stack.callback(os.close, fd := os.open(self.path, os.O_RDONLY))
             fcntl.ioctl(fd, 0x8004587d, struct.pack("I", 2))  # FS_IOC_SHUTDOWN, without flushing the journal
+
+    @contextlib.contextmanager
+    def hung(self) -> Iterator[None]:
+        """Every write waits meanwhile."""
+        shell(f"fsfreeze --freeze {self.path}")
+        try:
+            yield
+        finally:
+            shell(f"fsfreeze --unfreeze {self.path}")
 
     def mount_again(self):
         shell(f"umount -l {self.path} && while losetup -j {self.path}.img | grep -q .; do sleep 0.1; done && mount -o loop,discard {self.path}.img {self.path}")
