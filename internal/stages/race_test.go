@@ -492,3 +492,56 @@ func TestTheChunksOfAnEarlyDownloadAreSavedWithinTwoSeconds(t *testing.T) {
 		t.Errorf("it lacked %v, and after a power cut it has %+v", fetched.Missing, saved)
 	}
 }
+
+// The node's only peer says that it has pruned each block, and sends it after all just before the node would skip.
+func TestAPeerThatSendsBlocksAtTheLastMomentGetsEverFewerEarlyDownloadsOutOfANode(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	n, _, tip := away(t, 10)
+	n.size = largeStateBytes
+	n.AskPeersWith(func(uint64) bool { return true })
+	var states [3]int
+	for period := range states {
+		for end := n.now.Add(10 * time.Minute << period); n.now.Before(end); {
+			n.firstBlock = 0
+			n.announce(tip)
+			tip = n.world.grow(tip, 1)
+			n.firstBlock = tip.Header.Height + 1
+			n.certify(tip)
+			if n.hear(tip, 15*time.Second); n.Status().Snapshot {
+				t.Fatal("it has skipped")
+			}
+			if _, missing := n.MissingState(); len(missing) > 0 {
+				n.OfferChunk(tip.ref(), wholeChunk(tip), func(error) {})
+				n.serve()
+				states[period]++
+			}
+		}
+	}
+	if states[0] > 13 || states[2] > 2*states[0] || states[2] == 0 {
+		t.Errorf("it has fetched %v states", states)
+	}
+}
+
+func TestAStrandedDownloadIsBegunAgainFromAStateFile(t *testing.T) {
+	t.Parallel()
+	w := newWorld()
+	tip := w.grow(w.genesis, 10, everyTwoSeconds)
+	n := start(t, w, stages.Config{Checkpoint: tip.ref()})
+	from, tip := stranded(n, tip)
+	n.stop()
+	n.config.Seed, n.size = 120, 0
+	n.mustBoot()
+	for end := n.now.Add(time.Minute); n.now.Before(end) && !n.HasState(); n.announce(tip) {
+		missing, err := n.MissingOfSeed(tip.at(120).Header)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, part := range missing {
+			at, chunk := from.chunk(120, part)
+			n.OfferChunk(at, chunk, func(error) {})
+		}
+	}
+	n.hear(tip, 5*time.Second)
+	n.wantState(tip)
+}

@@ -1,12 +1,14 @@
 package stages_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
@@ -134,4 +136,62 @@ func (n *node) wantSavedHeadersNeverToFall() {
 			n.t.Errorf("the saved headers fell from %d to %d", highest, saved)
 		}
 	}})
+}
+
+// A thief has certified a rival far above the true chain, and supplies its state, but no headers that would give him away.
+func TestAStateThatRestsOnARevokedCertificateIsForgotten(t *testing.T) {
+	t.Parallel()
+	for _, hasState := range []bool{false, true} {
+		for _, when := range []string{"running", "stopped", "cut"} {
+			for _, wait := range []time.Duration{0, time.Minute} {
+				t.Run(fmt.Sprint("with a state: ", hasState, ", ", when, ", after ", wait), func(t *testing.T) {
+					w, heir := newWorld(), refchain.NewNetwork(2).FinalityKey
+					tip := w.grow(w.genesis, 60, everyTwoSeconds)
+					rival := w.grow(tip.at(30), 170, everyTwoSeconds)
+					from, thief := source(t, w, tip), source(t, w, rival)
+					n := newNode(t, w, vfs.NewCrashableMem(), stages.Config{Checkpoint: tip.at(10).ref(), WindowHeaders: 16, AllowStaleStart: true})
+					n.config.Genesis, n.size, n.damaged = refchain.NewNetwork(1).Genesis, largeStateBytes, true
+					refchain.AddRules(n.config.Genesis, 1)
+					n.mustBoot()
+					n.AskPeersWith(func(uint64) bool { return true })
+					if n.serve(); hasState {
+						n.certify(tip.at(20))
+						n.supply(from, tip.at(20), 5*time.Second)
+						n.firstBlock = 50
+						n.certify(tip.at(25))
+					}
+					n.firstHeader, n.firstBlock = 190, 50
+					n.certify(rival)
+					for range 4 {
+						n.serve()
+						n.serveChunk(thief)
+					}
+					n.hear(rival, wait)
+					n.serveChunk(thief)
+					imported, _ := n.state.Importing()
+					if aside, _ := n.state.Aside(); max(imported.Highest, aside.Highest) != 200 {
+						t.Fatal("it has nothing of the thief's:", n.Status().Reason)
+					}
+					record := n.config.Genesis.NextRecord()
+					record.FinalityKey = refchain.Public(heir)
+					next, err := n.config.Genesis.With(refchain.SignRecord(record.Certified(chain.SignCertificate(n.config.Genesis.Network(), tip.at(55).ref(), heir)), 1))
+					if err != nil {
+						t.Fatal(err)
+					}
+					switch n.config.Genesis = next; when {
+					case "running":
+						n.TakeRules(next, func() {}, func() {})
+					case "stopped":
+						n.stop()
+						n.mustBoot()
+					default:
+						n.cutPower()
+					}
+					n.firstHeader = 0
+					n.supply(from, tip, 2*time.Minute)
+					n.wantState(tip)
+				})
+			}
+		}
+	}
 }

@@ -67,6 +67,14 @@ func (s *skip) stopWait() {
 	*k = blockWait{}
 }
 
+// giveUpWait ends a wait that has led to no skip. Any sample was then in vain, and counts as an attempt.
+func (s *skip) giveUpWait() {
+	if s.wait.sampledFrom != nil {
+		s.rest.charge()
+	}
+	s.stopWait()
+}
+
 // AskPeersWith sets the function that says whether all peers claim to have pruned the block at a height.
 func (r *Recovery) AskPeersWith(pruned func(height uint64) bool) { r.skip.allHavePruned = pruned }
 
@@ -129,16 +137,13 @@ func (s *skip) watch() {
 		return
 	}
 	if target < 0 || ownDelay || (s.pace.crowdsOutBlocks() && s.isSmall()) { // a large one has stateComes for that
-		s.stopWait()
+		s.giveUpWait()
 		s.replacement.dropUnused()
 		return
 	}
 	whole := s.Saver.WholeHeight()
 	switch {
 	case k.timer == nil || whole < k.whole || whole >= k.whole+s.blocksAwaited(whole):
-		if k.sampledFrom != nil { // in vain, and on a link that had little to spare
-			s.rest.charge()
-		}
 		s.awaitNextBlock(whole)
 	case k.sampledFrom != nil && s.snapshot.Sampled().Unkept:
 		s.snapshot.EndSample()
@@ -233,7 +238,7 @@ func (s *skip) checkRoomToSkip() {
 // awaitNextBlock begins the wait for the block above a height.
 func (s *skip) awaitNextBlock(whole uint64) {
 	k := &s.wait
-	s.stopWait()
+	s.giveUpWait()
 	k.whole = whole
 	k.timer = s.Loop.After(seekTime, func() {
 		k.overdue = true

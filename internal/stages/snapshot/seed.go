@@ -102,7 +102,7 @@ func (s *Syncer) MissingOfSeed() ([]proof.Prefix, error) {
 			return nil, ErrSeedUnwanted
 		}
 	}
-	return statedb.Without(d.Missing, d.importing...), nil
+	return statedb.Without(d.toCome().Missing, d.importing...), nil
 }
 
 // lowestSeed is the snapshot's floor, unless the node has had a state there. Its saved blocks can then roll

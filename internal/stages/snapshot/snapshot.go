@@ -175,12 +175,17 @@ func (s *Syncer) callOffRestart() {
 	}
 }
 
+// toCome is the progress that the next chunk adds to.
+func (d *download) toCome() statedb.Progress {
+	if d.restart {
+		return d.Restarted(0)
+	}
+	return d.Progress
+}
+
 // wanted lists the parts to ask for. Those that no attempt has come first, as they are needed whichever is finished.
 func (d *download) wanted() []proof.Prefix {
-	p := d.Progress
-	if d.restart {
-		p = p.Restarted(0)
-	}
+	p := d.toCome()
 	all := statedb.Without(p.Missing, d.importing...)
 	if len(p.Former) == 0 {
 		return all
@@ -424,11 +429,13 @@ func (s *Syncer) check(at chain.Ref, chunk *proof.Chunk, finish func(error)) {
 }
 
 func (s *Syncer) wants(chunk *proof.Chunk) bool {
-	if s.config.Seed > 0 && s.wantsOfSeed(chunk) {
-		return true
-	}
 	d := s.download
-	if !s.asksPeers() || (!d.anchored && d.lowestFirst == nil) || (d.restart && s.loop.StateBusy()) {
+	switch {
+	case d != nil && d.restart && s.loop.StateBusy():
+		return false
+	case s.config.Seed > 0 && s.wantsOfSeed(chunk):
+		return true
+	case !s.asksPeers() || (!d.anchored && d.lowestFirst == nil):
 		return false
 	}
 	minHeight := d.floor
