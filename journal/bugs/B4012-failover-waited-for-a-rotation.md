@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A tester (a model) cut the leader's power as a rotation was submitted, on real processes. No block came for 2.26 s, against a limit of 1 s. With the fix it was 0.51 to 0.58 s in three runs, though with nearer members.
+A tester (a model) cut the leader's power as a rotation was submitted, on real processes. No block came for 2.26 s, against a limit of 1 s. With the fix it was 0.77 s, and 0.51 to 0.58 with nearer members.
 
 ## Cause
 
