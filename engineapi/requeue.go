@@ -1,6 +1,7 @@
 package engineapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -59,10 +61,12 @@ type RequeueConfig struct {
 // whenever its client is to go back, tries Build before it builds from the pool, and tells Forget what is final.
 // A member of a group also serves it by HTTP, to the other members alone. Signer does all that.
 type Requeue struct {
-	cfg      RequeueConfig
-	client   Engine
-	toPool   batcher
-	toMember sync.Map // from a URL to a *batcher
+	cfg         RequeueConfig
+	client      Engine
+	kept        kept
+	toPool      batcher
+	toPoolAgain batcher  // for those that are kept already, so that they hold up no new one
+	toMember    sync.Map // from a URL to a *batcher
 
 	admitting sync.RWMutex // is held by Unwind, so that no transaction enters the pool unsaved
 	gathering sync.Mutex
@@ -84,11 +88,11 @@ func OpenRequeue(cfg RequeueConfig) (*Requeue, error) {
 		return nil, err
 	}
 	q := &Requeue{cfg: cfg, client: Engine{cfg.Client}, saved: file.Blocks, final: file.Final}
-	q.toPool.send = q.putInPool
+	q.toPool.send, q.toPoolAgain.send = q.putInPool, q.offer
 	return q, nil
 }
 
-// Accept succeeds once a majority of the members have a transaction in their pools. A repeat succeeds too.
+// Accept succeeds once a majority of the members keep a transaction. A repeat succeeds too.
 func (q *Requeue) Accept(ctx context.Context, raw []byte) error {
 	lead := q.lead()
 	if !q.hasGathered(lead) {
@@ -104,8 +108,9 @@ func (q *Requeue) Accept(ctx context.Context, raw []byte) error {
 }
 
 // admit puts a transaction into the pool, unless a removed one is about to spend its nonce. It reports whether that is the same one.
-// It takes none while its sender's saved ones wait, since the pool would see a gap, and silently drop all but a few.
+// It takes none while its sender's saved ones wait, since those go first.
 func (q *Requeue) admit(ctx context.Context, raw []byte) (saved bool, _ error) {
+	call := poolCall{Transaction: raw}
 	if t, ok := decodeTransaction(raw); ok {
 		waiting := q.backlog()
 		if first := waiting.at(t.slot); first != nil && first.Hash() == t.Hash() {
@@ -117,8 +122,16 @@ func (q *Requeue) admit(ctx context.Context, raw []byte) (saved bool, _ error) {
 				return false, errSenderWaits
 			}
 		}
+		if err := q.checkRoom(ctx, t); err != nil {
+			return false, err
+		}
+		call.decoded = t
 	}
-	return false, q.toPool.pass(ctx, poolCall{Transaction: raw})
+	err := q.toPool.pass(ctx, call)
+	if isRefusal(err) && slices.Contains(poolIsFull, err.Error()) {
+		return false, errPoolFull
+	}
+	return false, err
 }
 
 func (e Engine) nonceOf(ctx context.Context, sender common.Address) (uint64, error) {
@@ -127,8 +140,24 @@ func (e Engine) nonceOf(ctx context.Context, sender common.Address) (uint64, err
 	return uint64(nonce), err
 }
 
-// putInPool gives the client's verdict on each transaction.
-func (q *Requeue) putInPool(calls []poolCall) (verdicts []error, _ error) {
+// putInPool keeps those that the client takes.
+func (q *Requeue) putInPool(calls []poolCall) ([]error, error) {
+	verdicts, err := q.offer(calls)
+	for i, call := range calls {
+		if err != nil || verdicts[i] != nil {
+			continue
+		} else if call.decoded.Transaction == nil {
+			call.decoded, _ = decodeTransaction(call.Transaction)
+		}
+		if call.decoded.Transaction != nil {
+			q.kept.add(call.decoded, call.Transaction, true, time.Now())
+		}
+	}
+	return verdicts, err
+}
+
+// offer gives the client's verdict on each transaction.
+func (q *Requeue) offer(calls []poolCall) (verdicts []error, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	batch := make([]rpc.BatchElem, len(calls))
@@ -180,7 +209,7 @@ func (q *Requeue) saveAtMajority(ctx context.Context, to uint64) error {
 
 // poolAt is what waits in the pool at the client's head, as one block or none.
 func (q *Requeue) poolAt(ctx context.Context, head uint64) (removedBlocks, error) {
-	pool, err := q.readPool(ctx)
+	pool, err := q.readWaiting(ctx)
 	if len(pool) == 0 {
 		return nil, err
 	}
@@ -276,6 +305,31 @@ func (q *Requeue) readBlocks(ctx context.Context, from, to uint64) (blocks remov
 		}
 	}
 	return blocks, nil
+}
+
+// readWaiting gives what is in the pool, and then what that has dropped.
+func (q *Requeue) readWaiting(ctx context.Context) ([][]byte, error) {
+	all := q.kept.all()
+	raws, err := q.readPool(ctx)
+	if err != nil {
+		return nil, err
+	}
+	pooled := setOf(raws)
+	slices.SortFunc(all, func(a, b *keptTransaction) int { return cmp.Compare(a.nonce, b.nonce) })
+	for _, t := range all {
+		if !pooled[string(t.raw)] {
+			raws = append(raws, t.raw)
+		}
+	}
+	return raws, nil
+}
+
+func setOf(raws [][]byte) map[string]bool {
+	set := map[string]bool{}
+	for _, raw := range raws {
+		set[string(raw)] = true
+	}
+	return set
 }
 
 // readPool gives each sender's transactions in the order of their nonces.

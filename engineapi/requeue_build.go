@@ -124,6 +124,7 @@ func (q *Requeue) Build(ctx context.Context, parent common.Hash, attributes engi
 	}
 	waiting := q.backlog()
 	if waiting.isEmpty() {
+		q.tendSoon()
 		return nil, nil
 	}
 	trial := trial{q.client, parent, attributes}

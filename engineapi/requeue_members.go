@@ -41,6 +41,7 @@ type holdings struct {
 type poolCall struct {
 	Term        uint64
 	Transaction []byte
+	decoded     transaction // if that has been done already; it is not sent
 }
 
 // ServeHTTP answers the other members. It trusts whoever calls.
@@ -67,7 +68,7 @@ func (q *Requeue) answer(ctx context.Context, request string, body []byte) ([]by
 		} else if !q.awaitTerm(ctx, asked.Term) {
 			return nil, errors.New("it has yet to hear of this leader")
 		}
-		pool, err := q.readPool(ctx)
+		pool, err := q.readWaiting(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -84,6 +85,7 @@ func (q *Requeue) takeCopies(encoded []byte) ([]byte, error) {
 	if err := rlp.DecodeBytes(encoded, &copies); err != nil {
 		return nil, err
 	}
+	q.tendSoon()
 	verdicts, err := q.putInPool(copies)
 	if err != nil {
 		return nil, err
@@ -192,19 +194,28 @@ func (q *Requeue) hasGathered(lead journal.Lead) bool {
 	return q.cfg.Group == nil || (gathered != nil && *gathered == lead)
 }
 
-// fillPool offers the client those that it lacks. It may refuse any.
+// fillPool keeps transactions, and offers the client those that it lacks. It may refuse any.
 func (q *Requeue) fillPool(ctx context.Context, raws [][]byte) error {
 	known, err := q.heldInPool(ctx)
 	if err != nil {
 		return err
 	}
+	seen := map[string]bool{}
+	for _, t := range q.kept.all() {
+		seen[string(t.raw)] = true
+	}
 	var offered []func() error
 	for _, raw := range raws {
-		if known[string(raw)] {
-			continue
+		if !seen[string(raw)] {
+			seen[string(raw)] = true
+			if t, ok := decodeTransaction(raw); ok {
+				q.kept.add(t, raw, false, time.Now())
+			}
 		}
-		known[string(raw)] = true
-		offered = append(offered, q.toPool.add(ctx, poolCall{Transaction: raw}))
+		if !known[string(raw)] {
+			known[string(raw)] = true
+			offered = append(offered, q.toPoolAgain.add(ctx, poolCall{Transaction: raw}))
+		}
 	}
 	for _, verdict := range offered {
 		if err := verdict(); err != nil && !isRefusal(err) {
@@ -216,11 +227,7 @@ func (q *Requeue) fillPool(ctx context.Context, raws [][]byte) error {
 
 func (q *Requeue) heldInPool(ctx context.Context) (map[string]bool, error) {
 	raws, err := q.readPool(ctx)
-	held := map[string]bool{}
-	for _, raw := range raws {
-		held[string(raw)] = true
-	}
-	return held, err
+	return setOf(raws), err
 }
 
 // neededOf is how many of the other members make a majority with this one.
@@ -280,7 +287,7 @@ func (q *Requeue) copyToMajority(term uint64, raw []byte) error {
 			ctx, cancel := context.WithTimeout(context.Background(), copyTimeout)
 			defer cancel()
 			for { // since a member that is a block behind may not yet see the sender's money
-				err := q.copyTo(url).pass(ctx, poolCall{term, raw})
+				err := q.copyTo(url).pass(ctx, poolCall{Term: term, Transaction: raw})
 				if err != nil {
 					sleep(needed, firstPause)
 				}

@@ -323,6 +323,8 @@ func (s *Signer) refillPool(ctx context.Context) {
 				s.refilled.Store(lost)
 			}
 			cancel()
+		} else if s.isNearTip() && !s.isElected() {
+			s.builder.requeue.tendSoon()
 		}
 	}
 }

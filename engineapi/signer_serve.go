@@ -27,7 +27,7 @@ import (
 const (
 	socketName, unwindPath = "signer.sock", "/unwind/"
 	// copyLag is by how many blocks a standby's client may trail, and still count as holding a transaction.
-	// One that is further behind sees gaps before most nonces, and silently drops what follows them.
+	// One that is further behind judges by old balances.
 	copyLag = 2
 )
 

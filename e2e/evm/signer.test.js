@@ -91,6 +91,29 @@ describe('a group', () => {
     await receipt(last)
   })
 
+  it('loses none that a full pool drops, though the leader then dies', async () => {
+    const restartGeths = async (...flags) => {
+      for (const site of net.sites) {
+        const { command } = net.processes['geth' + site]
+        await net.kill('geth' + site, 'SIGTERM')
+        net.start('geth' + site, [...command, ...flags])
+        net.processes['geth' + site].command = command
+      }
+      await receipt(await pay())
+      await net.recovered()
+    }
+    await restartGeths('--txpool.globalslots', 8, '--txpool.globalqueue', 8, '--txpool.accountslots', 1)
+    const late = await sign()
+    let last
+    for (let i = 0; i < 40; i++) last = await pay()
+    const leader = 'signer' + await net.leader()
+    await net.kill(leader)
+    await until(() => call(net.url, 'eth_sendRawTransaction', late))
+    await receipt(last)
+    net.start(leader)
+    await restartGeths()
+  })
+
   it('keeps what waits in the pool while every geth crashes in turn', async () => {
     nonce++
     const waiting = await pay() // which no block can take yet

@@ -1,6 +1,6 @@
 # B3912. Transactions that overtook an earlier one of their sender got hashes, and all but 64 were dropped
 
-**Fixed.** The guide and the devnet give a signer's geth `--txpool.accountqueue 50000`.
+**Fixed.** Each signer keeps an accepted transaction until its nonce is spent, and offers it again if the pool has dropped it.
 
 ## How it showed
 
@@ -8,13 +8,19 @@
 
 ## Cause
 
-geth keeps 64 of a sender's transactions behind a gap in its nonces. It answers for any more with a hash, and then drops them.
+geth keeps 64 of a sender's transactions behind a gap in its nonces. It answers for any more with a hash, and then drops them. A full pool also drops earlier ones, for a higher bid or to share its room.
 
 ## Fix
 
-One sender may now use all of the pool's room for such transactions. The signer cannot read that setting, so a geth without it still loses them.
-Comparing each nonce with the pool's would refuse those at any setting, for one more call each. That was not built.
+The first was a flag for geth, which the signer could not check, and which only moved the limit. Asking the pool whether it holds a transaction would not do either, since it may drop that later.
 
-## Test
+`engineapi/requeue_kept.go` has 65,536 transactions or 64 MiB, in memory. They go with the pool to a new leader, and to the disk at an unwind. The pool still chooses what goes into a block.
+Half of the room is only for what the next blocks can take, so that free transactions behind a gap cannot shut out the others. With no room, here or in geth, a wallet gets `-32001`, which `tessel-engine` retries.
 
-"loses none of a hundred transactions that overtake an earlier one of their sender", in `e2e/evm/signer.test.js`.
+## Tests
+
+"loses none of a hundred transactions that overtake an earlier one of their sender" and "loses none that a full pool drops, though the leader then dies", in `e2e/evm/signer.test.js`, and `engineapi/requeue_kept_test.go`. The devnet, and so the storm, now has geth's default pool.
+
+## Cost
+
+A standby recovers each transaction's sender, and every member reads each sender's nonce up to twice a second.

@@ -196,7 +196,7 @@ func (e *evm) startGeth(site int) error {
 	name := fmt.Sprint("geth", site)
 	command := append(strings.Fields("geth --syncmode full --state.scheme hash --gcmode archive --engine.maxreorgdepth 0 --nodiscover --maxpeers 0 --nat none --port 0 --ipcdisable --cache 256 --http"),
 		"--datadir", e.dir.path("nodes", name), "--authrpc.jwtsecret", e.dir.path("keys", "jwt.hex"), "--authrpc.port", fmt.Sprint(e.portOf(site, enginePort)), "--http.port", fmt.Sprint(e.portOf(site, httpPort)))
-	role := "--http.api eth,txpool,debug,testing --miner.gasprice 1 --txpool.nolocals --txpool.globalslots 50000 --txpool.globalqueue 50000 --txpool.accountqueue 50000"
+	role := "--http.api eth,txpool,debug,testing --miner.gasprice 1 --txpool.nolocals"
 	if site == 0 {
 		role = fmt.Sprint("--http.api eth,net,web3 --ws --ws.port ", e.portOf(site, wsPort))
 	}
