@@ -16,6 +16,10 @@ import (
 // targetPeriod is how long a client that has a state is left to reach one block. It might never reach a target that moved with the chain.
 const targetPeriod = 10 * time.Second
 
+// pivotDepth is how far below its target geth fetches a state. On a chain that is no longer, it discards
+// the state of its genesis all the same, and then takes block 1 for invalid.
+const pivotDepth = 64
+
 var errClientSyncs = errors.New("waiting for the execution client to sync from its own peers")
 
 // syncTarget is the last block that the client has set out to fetch, until it has that.
@@ -34,7 +38,7 @@ func (f *Follower) syncOrReplay(ctx context.Context, node api.Status, tip *block
 	if err != nil {
 		return err
 	}
-	if !syncs && (head.number > 0 || tip.number == 0) {
+	if !syncs && (head.number > 0 || tip.number <= pivotDepth) {
 		err := f.replay(ctx, node, tip)
 		if _, refused := errors.AsType[rpc.Error](err); refused {
 			return fmt.Errorf("%w; if a reorg has gone below the state that the client fetched from its peers, delete its data so that it syncs again", err)
@@ -45,6 +49,9 @@ func (f *Follower) syncOrReplay(ctx context.Context, node api.Status, tip *block
 	f.endEpoch()
 	if !isProved(node) {
 		return errors.New("the execution client is to sync, but the node has not proved that it has caught up")
+	}
+	if head.number == 0 && tip.number <= pivotDepth {
+		return fmt.Errorf("%w, once the chain has over %d blocks", errClientSyncs, pivotDepth)
 	}
 	// A new client needs each head, as its peers serve only their latest states.
 	if head.number == 0 || time.Since(f.named.at) >= targetPeriod {

@@ -42,11 +42,11 @@ type Finalizer struct {
 	certified atomic.Uint64
 }
 
-// Run returns when ctx ends, or with ErrMismatch. It logs any other failure, and tries again.
+// Run returns when ctx ends, or with ErrMismatch if there is no Trail. It logs any other failure, and tries again.
 func (f *Finalizer) Run(ctx context.Context) error {
 	for warnedAt := (time.Time{}); ctx.Err() == nil; sleep(ctx, checkPeriod) {
 		err := f.step(ctx)
-		if f.failure.Store(&err); errors.Is(err, ErrMismatch) {
+		if f.failure.Store(&err); errors.Is(err, ErrMismatch) && f.Trail == 0 { // a client that only follows may have yet to see a reorg
 			return err
 		} else if err != nil && ctx.Err() == nil && time.Since(warnedAt) >= logPeriod {
 			warnedAt = time.Now()

@@ -129,7 +129,7 @@ func (q *Requeue) tendSoon() {
 		_ = q.tend(context.Background(), began) // the signer reports a client that fails, and the next look tries again
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		k.tending, k.tendAt = false, began.Add(max(tendPeriod, 4*time.Since(began)))
+		k.tending, k.tendAt = false, began.Add(max(tendPeriod, 2*time.Since(began)))
 	}()
 }
 

@@ -11,16 +11,23 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
-// sourcePeriod is how often a source is asked for its next block.
-const sourcePeriod = 20 * time.Millisecond
+const (
+	// sourcePeriod is how often a source is asked for its next block.
+	sourcePeriod = 20 * time.Millisecond
+	// idleLimit is how long a member leads with no block to sign. It cannot tell an idle sequencer from a source that has lost that.
+	idleLimit = 15 * time.Second
+)
 
 // copied remembers what one Tessel block carries, which is mostly the head.
 type copied struct {
 	carrier chain.Ref
 	ref
-	finalityAt time.Time // when the source was last asked for its final block
+	finalityAt time.Time    // when the source was last asked for its final block
+	idle       journal.Lead // in which the source has had no next block
+	idleSince  time.Time
 }
 
 // copyStep signs the source's next block, if it has one. It unwinds only for a longer branch or a final block, so a source that is merely behind takes no block back.
@@ -33,8 +40,9 @@ func (s *Signer) copyStep(ctx context.Context) (time.Duration, error) {
 	if err := source.call(asking, &latest, "eth_blockNumber"); err != nil {
 		return 0, err
 	} else if uint64(latest) < number {
-		return sourcePeriod, s.followFinality(ctx, source)
+		return sourcePeriod, s.awaitSource(ctx, source)
 	}
+	s.copied.idleSince = time.Time{}
 	var encoded hexutil.Bytes
 	if err := source.call(asking, &encoded, "debug_getRawBlock", hexutil.Uint64(number)); err != nil {
 		return 0, err
@@ -61,6 +69,21 @@ func (s *Signer) copyStep(ctx context.Context) (time.Duration, error) {
 	}
 	s.copied.carrier, s.copied.ref = s.sequencer.Head().Ref(), next.ref
 	return 0, nil
+}
+
+// awaitSource lets another member try its own source, if this one's has long had nothing new.
+func (s *Signer) awaitSource(ctx context.Context, source Engine) error {
+	if err := s.followFinality(ctx, source); err != nil || s.member == nil {
+		return err
+	}
+	if lead, _ := s.member.Lead(); lead != s.copied.idle || s.copied.idleSince.IsZero() {
+		s.copied.idle, s.copied.idleSince = lead, time.Now()
+	} else if time.Since(s.copied.idleSince) >= idleLimit {
+		s.cfg.Log.Warn("the source has no new block, so another member is to try its own", "for", idleLimit)
+		s.copied.idleSince = time.Time{}
+		_ = s.sequencer.PassLead(ctx) // if no other can lead, this one goes on
+	}
+	return nil
 }
 
 // followFinality leaves a branch that the source has ruled out, however long that is.

@@ -25,8 +25,14 @@ import (
 	"github.com/tessel-network/tessel/seal"
 )
 
-// readTimeout is for a caller to send a request.
-const readTimeout = 30 * time.Second
+const (
+	// readTimeout is for a caller to send a request.
+	readTimeout = 30 * time.Second
+	// maxHeaderBytes is what nginx passes on.
+	maxHeaderBytes = 32 << 10
+	// So many requests of over smallBytes are read at once. Anybody can call the inbox, and must not take the signer's memory.
+	maxLarge, smallBytes = 16, 16 << 10
+)
 
 type commands struct {
 	Run      runCommand      `cmd:"" help:"Sign blocks, alone or as a member of a group."`
@@ -110,8 +116,24 @@ func serve(ctx context.Context, flag, address string, handler http.Handler) erro
 	if err != nil {
 		return cli.BadSettings(fmt.Errorf("%s: %w", flag, err))
 	}
-	server := &http.Server{Handler: handler, ReadTimeout: readTimeout, IdleTimeout: 10 * readTimeout}
+	server := &http.Server{Handler: largeInTurn(handler), MaxHeaderBytes: maxHeaderBytes, ReadTimeout: readTimeout, IdleTimeout: 10 * readTimeout}
 	context.AfterFunc(ctx, func() { server.Close() })
 	go server.Serve(listener)
 	return nil
+}
+
+func largeInTurn(handler http.Handler) http.HandlerFunc {
+	turns := make(chan struct{}, maxLarge)
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength < 0 || r.ContentLength > smallBytes {
+			select {
+			case turns <- struct{}{}:
+				defer func() { <-turns }()
+			case <-time.After(readTimeout):
+				http.Error(w, "too many large requests are under way", http.StatusServiceUnavailable)
+				return
+			}
+		}
+		handler.ServeHTTP(w, r)
+	}
 }

@@ -176,6 +176,28 @@ describe('a group', () => {
   })
 })
 
+describe("a group that signs another sequencer's blocks", () => {
+  onDevnet()
+
+  it("carries on when the leader's source has stopped following", async () => {
+    await until(async () => await head() >= 3)
+    await Promise.all(net.sites.map(site => net.kill('signer' + site, 'SIGTERM')))
+    const signed = Math.max(...await Promise.all(net.sites.map(async site => (await statusOf('node' + site)).head.height)))
+    for (const site of net.sites) {
+      const { command } = net.processes['signer' + site]
+      net.start('signer' + site, [...command.toSpliced(command.indexOf('--jwt-secret'), 8), '--from', net.processes['geth' + site].rpc])
+    }
+    await net.recovered()
+    const source = net.processes['geth' + (await net.leader() % 3 + 1)].rpc // the others get no more blocks
+    const root = keccak256('0x')
+    while (await head(source) < signed + 3) {
+      const timestamp = toHex(Math.ceil(Date.now() / 1000) + await head(source))
+      await call(source, 'testing_commitBlockV1', { timestamp, prevRandao: root, suggestedFeeRecipient: faucet.address, withdrawals: [], parentBeaconBlockRoot: root }, [], null)
+    }
+    await until(async () => await hashAt(signed + 3) === await hashAt(signed + 3, source))
+  })
+})
+
 describe('a lone signer', () => {
   onDevnet('--signers', 1)
 
@@ -188,6 +210,22 @@ describe('a lone signer', () => {
     net.start('geth1')
     await receipt(await pay())
     assert.notEqual((await receipt(hash)).blockHash, old.blockHash)
+  })
+
+  it('has a watcher that trails wait for a client that has yet to see a reorg', async () => {
+    const watching = net.processes.watcher.command
+    await Promise.all([net.kill('watcher', 'SIGTERM'), until(async () => await head() >= 3)])
+    await net.kill('engine0', 'SIGTERM')
+    const last = await head(net.processes.geth0.rpc)
+    await run('tessel-signer', 'unwind', last - 3, '--dir', at('signers/signer1'))
+    await until(async () => (await statusOf('node1')).head.height > last && ![undefined, await hashAt(last, net.processes.geth0.rpc)].includes(await hashAt(last, net.processes.geth1.rpc)))
+    const watcher = net.start('watcher', [...watching, '--trail', 1, '--from', net.processes.geth0.rpc])
+    await until(() => watcher.exitCode !== null || /finality waits.*not the one/.test(fs.readFileSync(at('watcher.log'), 'utf8')))
+    assert.equal(watcher.exitCode, null)
+    await net.kill('watcher', 'SIGTERM')
+    fs.rmSync(at('watcher.log'))
+    net.start('watcher', watching)
+    net.start('engine0')
   })
 
   it('executes the chain again for a geth that has lost its disk', async () => {

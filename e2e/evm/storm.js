@@ -127,11 +127,25 @@ function faultsOf (net, record) {
       names.forEach(name => net.start(name))
       await net.recovered()
     },
+    // On a slow machine the load may have paused, and an election may get in the way. Exactly one unwind must take place.
     async reorg () {
       const standby = net.processes['signer' + (await net.leader() % net.sites.length + 1)]
-      record.unwoundTo = await until(() => call(net.url, 'eth_blockNumber')) - 3
-      const unwind = () => run('tessel-signer', 'unwind', record.unwoundTo, '--dir', standby.datadir)
-      await unwind().catch(error => /nothing was unwound/.test(error.stderr) ? net.recovered().then(unwind) : Promise.reject(error)) // as amid an election
+      const head = async () => Number(await call(net.url, 'eth_blockNumber'))
+      for (let tries = 1; ; tries++) {
+        const loaded = await until(async () => {
+          record.unwoundTo = await head() - 3
+          return record.receipts.length > 0 && record.receipts.at(-1).number > record.unwoundTo && record.receipts.at(-1)
+        })
+        const failure = await run('tessel-signer', 'unwind', record.unwoundTo, '--dir', standby.datadir).then(() => {}, error => error)
+        if (!failure) return
+        if (tries === 3 || !/nothing was unwound|does not lead|may have been unwound/.test(failure.stderr)) throw failure
+        await net.recovered()
+        if (/may have been unwound/.test(failure.stderr)) {
+          const top = Math.max(...await Promise.all(net.sites.map(site => call(net.processes['geth' + site].rpc, 'eth_blockNumber'))))
+          await until(async () => await head() > top + 1)
+          if ((await until(() => call(net.url, 'eth_getBlockByNumber', viem.toHex(loaded.number), false))).hash !== loaded.block) return
+        }
+      }
     },
     async leadersGeth () {
       const name = 'geth' + await net.leader()
@@ -164,9 +178,12 @@ async function readOutcome (net, record) {
     const data = viem.encodeFunctionData({ abi: token.abi, functionName: 'balanceOf', args: [payee] })
     outcome.balances[payee] = (await Promise.all([ask('eth_getBalance', payee, head), ask('eth_call', { to: tokenAddress, data }, head)])).map(Number)
   }
-  for (const { hash } of record.blocks.filter(b => outcome.chain[b.number]?.hash !== b.hash)) { // a signer's geth keeps the blocks that it has left
+  const left = new Set(record.blocks.filter(b => outcome.chain[b.number]?.hash !== b.hash).map(b => b.hash))
+  for (const hash of left) { // a signer's geth keeps the blocks that it has left
     const block = (await Promise.all(signers.map(from => call(from, 'eth_getBlockByHash', hash, false)))).find(Boolean)
-    if (block) outcome.signed.push({ hash, number: Number(block.number), transactions: block.transactions })
+    if (!block) continue
+    outcome.signed.push({ hash, number: Number(block.number), transactions: block.transactions })
+    if (outcome.chain[block.number - 1]?.hash !== block.parentHash) left.add(block.parentHash) // which a slow observer has missed
   }
   const final = await until(async () => { const block = await call(url, 'eth_getBlockByNumber', 'finalized', false); return block.number > record.unwoundTo && block })
   return { ...outcome, final: { number: Number(final.number), hash: final.hash } }

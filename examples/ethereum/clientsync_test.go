@@ -34,6 +34,10 @@ func (p *provider) restartWithPeers(name string, mode ethconfig.SyncMode) {
 
 // newSyncingProvider has no peer yet. Its follower has begun to wait, and peer is at the head of a chain with one payment.
 func newSyncingProvider(t *testing.T) (p, peer *provider) {
+	return newSyncingProviderAt(t, pivotDepth+20)
+}
+
+func newSyncingProviderAt(t *testing.T, blocks int) (p, peer *provider) {
 	r := newRig(t, developmentGenesis())
 	r.stallFinality()
 	p = newProvider(r)
@@ -42,7 +46,7 @@ func newSyncingProvider(t *testing.T) (p, peer *provider) {
 	peer = newProvider(r) // in the directory that the first has left
 	peer.restartWithPeers("peer", ethconfig.FullSync)
 	r.send(&payee, 1, nil)
-	r.advance(pivotDepth + 20)
+	r.advance(blocks)
 	peer.awaitBalance(1)
 	p.startFollower()
 	p.awaitComplaint("sync from its own peers")
@@ -81,6 +85,16 @@ func TestANewGethSyncsFromItsPeersThroughAReorgAndRestartsAndIsNotReadMeanwhile(
 	p.geth.Server().RemovePeer(peer.geth.Server().Self())
 	p.send(&payee, 4, nil)
 	p.awaitBalance(7)
+}
+
+func TestANewGethSyncsToAChainThatWasTooShortForThatWhenItJoined(t *testing.T) {
+	testmark.Slow(t)
+	p, peer := newSyncingProviderAt(t, 5)
+	p.geth.Server().AddPeer(peer.geth.Server().Self())
+	p.awaitComplaint("once the chain has over 64 blocks")
+	p.advance(pivotDepth)
+	p.awaitSync(p.wallet())
+	p.awaitBalance(1)
 }
 
 func TestNoClientIsSentAfterAHeadThatTheNodeHasNotProved(t *testing.T) {
