@@ -307,9 +307,12 @@ func (q *Requeue) readBlocks(ctx context.Context, from, to uint64) (blocks remov
 	return blocks, nil
 }
 
-// readWaiting gives what is in the pool, and then what that has dropped.
+// readWaiting gives what is in the pool, and then what that has dropped. Those that a block has are left to it, also in a reorg.
 func (q *Requeue) readWaiting(ctx context.Context) ([][]byte, error) {
-	all := q.kept.all()
+	all, _, err := q.forgetSpent(ctx, q.kept.all())
+	if err != nil {
+		return nil, err
+	}
 	raws, err := q.readPool(ctx)
 	if err != nil {
 		return nil, err

@@ -133,26 +133,31 @@ func (q *Requeue) tendSoon() {
 	}()
 }
 
+// forgetSpent returns those of some kept transactions that still need a block, and their senders' nonces.
+func (q *Requeue) forgetSpent(ctx context.Context, some []*keptTransaction) ([]*keptTransaction, map[common.Address]uint64, error) {
+	asked := make([]*removedTransaction, len(some))
+	for i, t := range some {
+		asked[i] = &t.removedTransaction
+	}
+	nonces, err := q.client.noncesOf(ctx, asked)
+	return slices.DeleteFunc(some, func(t *keptTransaction) bool {
+		if t.nonce < nonces[t.sender] {
+			q.kept.remove(t)
+		}
+		return t.nonce < nonces[t.sender]
+	}), nonces, err
+}
+
 // tend forgets what is spent or too old, and offers the pool those that a block could have taken by now.
 func (q *Requeue) tend(ctx context.Context, now time.Time) error {
-	all := slices.DeleteFunc(q.kept.all(), func(t *keptTransaction) bool { return now.Sub(t.since) < overdueAfter })
-	if len(all) == 0 {
-		return nil
-	}
-	waiting := make([]*removedTransaction, len(all))
-	for i, t := range all {
-		waiting[i] = &t.removedTransaction
-	}
-	nonces, err := q.client.noncesOf(ctx, waiting)
-	if err != nil {
+	waiting, nonces, err := q.forgetSpent(ctx, slices.DeleteFunc(q.kept.all(), func(t *keptTransaction) bool { return now.Sub(t.since) < overdueAfter }))
+	if err != nil || len(waiting) == 0 {
 		return err
 	}
 	overdue := map[common.Address]bool{}
-	for _, t := range all {
-		if t.nonce < nonces[t.sender] || now.Sub(t.since) > keptFor {
+	for _, t := range waiting {
+		if overdue[t.sender] = true; now.Sub(t.since) > keptFor {
 			q.kept.remove(t)
-		} else {
-			overdue[t.sender] = true
 		}
 	}
 	baseFee, err := q.client.baseFee(ctx)

@@ -135,7 +135,9 @@ func (s *Signer) lockDir() error {
 	if _, err := os.Stat(filepath.Join(s.cfg.Dir, groupDir)); err == nil && s.cfg.Group == nil {
 		return fmt.Errorf("%w: %s is the directory of a group's member, so it cannot sign alone", ErrSignerConfig, s.cfg.Dir)
 	}
-	if err := durable.MakeDir(vfs.Default, s.cfg.Dir); err != nil {
+	if found, err := os.Stat(s.cfg.Dir); err == nil && !found.IsDir() {
+		return fmt.Errorf("%w: %s is not a directory", ErrSignerConfig, s.cfg.Dir)
+	} else if err := durable.MakeDir(vfs.Default, s.cfg.Dir); err != nil {
 		return err
 	}
 	lock, err := durable.Lock(vfs.Default, filepath.Join(s.cfg.Dir, "LOCK"))

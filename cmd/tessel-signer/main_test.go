@@ -59,6 +59,7 @@ func TestBadSettingsAreNamedAndMakeNoDirectory(t *testing.T) {
 		builds + " --alone --interval 1500ms":            "whole seconds",
 		builds + " --alone --keys empty":                 "holds no key",
 		builds + " --alone --keys keys/1.key":            "must be a directory",
+		builds + " --alone --dir jwt.hex":                "jwt.hex is not a directory",
 		builds + " --alone --keys others":                "none of the keys",
 		builds + " --alone --jwt-secret genesis.json":    "64 hex digits",
 		builds + " --alone --genesis jwt.hex":            "jwt.hex",

@@ -133,8 +133,9 @@ function faultsOf (net, record) {
       const head = async () => Number(await call(net.url, 'eth_blockNumber'))
       for (let tries = 1; ; tries++) {
         const loaded = await until(async () => {
-          record.unwoundTo = await head() - 3
-          return record.receipts.length > 0 && record.receipts.at(-1).number > record.unwoundTo && record.receipts.at(-1)
+          const [top, last] = [await head(), record.receipts.at(-1)]
+          record.unwoundTo = Math.min(top - 3, last.number - 1)
+          return top - record.unwoundTo <= (tries === 1 ? 3 : 10) && last // the load goes on only at the first try
         })
         const failure = await run('tessel-signer', 'unwind', record.unwoundTo, '--dir', standby.datadir).then(() => {}, error => error)
         if (!failure) return
