@@ -106,7 +106,7 @@ func (p *process) run(orders *gob.Decoder) (err error) {
 	if p.self.Group.Signer && !p.Alone {
 		go func() { stop(p.sign(running, n.SubmitURL())) }()
 	}
-	go p.timer.meter(running, p.usage)
+	go p.timer.meter(running, p.usage())
 	p.countUntil(ended, running.Done(), p.totals)
 	if cause := context.Cause(running); !errors.Is(cause, context.Canceled) {
 		err = cause

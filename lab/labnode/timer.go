@@ -102,18 +102,27 @@ func (t *timer) take() (passages []record.Passage) {
 	return passages
 }
 
-// usage has no time on a core where there is no /proc.
-func (p *process) usage() record.Usage {
-	u := record.Usage{Syncing: time.Duration(p.disk.Syncing.Load())}
-	if p.conn != nil {
-		u.In, u.Out = p.conn.Bytes()
+// usage returns what reads the process's usage, for one goroutine. That has no time on a core where there is no /proc.
+// Each thread's file stays open, since finding them all anew took a twentieth of a node's CPU at the peak.
+func (p *process) usage() func() record.Usage {
+	const tasks = "/proc/self/task"
+	files := map[string]*os.File{}
+	return func() record.Usage {
+		u := record.Usage{Syncing: time.Duration(p.disk.Syncing.Load())}
+		if p.conn != nil {
+			u.In, u.Out = p.conn.Bytes()
+		}
+		threads, _ := os.ReadDir(tasks)
+		for _, thread := range threads {
+			if files[thread.Name()] == nil {
+				files[thread.Name()], _ = os.Open(filepath.Join(tasks, thread.Name(), "schedstat"))
+			}
+			var text [64]byte
+			var ran, waited time.Duration
+			n, _ := files[thread.Name()].ReadAt(text[:], 0) // nothing, if the thread has ended
+			_, _ = fmt.Sscan(string(text[:n]), &ran, &waited)
+			u.CPU, u.Queued = u.CPU+ran, u.Queued+waited
+		}
+		return u
 	}
-	threads, _ := filepath.Glob("/proc/self/task/*/schedstat") // the pattern is sound
-	for _, name := range threads {
-		var ran, waited time.Duration
-		text, _ := os.ReadFile(name) // empty if the thread has ended
-		_, _ = fmt.Sscan(string(text), &ran, &waited)
-		u.CPU, u.Queued = u.CPU+ran, u.Queued+waited
-	}
-	return u
 }
