@@ -69,7 +69,7 @@ status=0
 cd "$dir"
 # shellcheck disable=SC2086 # FLAGS is several words
 unshare -n bash -c 'ip link set lo up && exec "$@"' - taskset -c "$OTHERS" "$onenode" run --cold --neighbours 12 --interval "$INTERVAL" --mbit "$MBIT" \
-	--warmup 6 --idle "$IDLE" --loaded "$LOADED" --rate "$RATE" $FLAGS "$data" \
+	--warmup 6 --idle "$IDLE" --loaded "$LOADED" --rate "$RATE" --load-prefix "chrt --fifo 1" $FLAGS "$data" \
 	"$bench/limited.sh" $limit taskset -c "$NODE" "${node[@]}" 2>&1 | tee -a "$output" || status=$?
 
 [ -z "$RELEASE" ] || echo "state scaled_mb=$((share / 1000000))" >>"$output"
@@ -91,6 +91,7 @@ awk -v rate="$RATE" -v limit=$limit -v state="$STATE_GB" -v machine="$MACHINE_GB
 		row("answerable_p99_ms, with queries (limit 45)", p99(seen["loaded", "save_and_root"]))
 		row("queries_refused (limit 0)", seen["queries", "failed"])
 		row("query_p99_ms (limit 5)", p99(seen["queries", "ms"]))
+		row("the same: until sent; in the node; until read", p99(seen["queries", "until_sent"]) "; " p99(seen["queries", "in_node"]) "; " p99(seen["queries", "until_read"]))
 		row("cpu_ms_per_block, no queries (limit 80; 115 at 2s)", seen["idle", "cpu_ms_per_block"])
 		if (seen["queries", "per_s"] > 0)
 			row("cpu_us_per_query (limit 70)", int((seen["loaded", "cpu_ms_per_block"] - seen["idle", "cpu_ms_per_block"]) * 1e6 / seen["loaded", "pace_ms"] / seen["queries", "per_s"]))
