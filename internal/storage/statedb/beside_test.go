@@ -338,3 +338,21 @@ func TestAStepThatIsLongerThanTheStateWritesItOnce(t *testing.T) {
 	}
 	must(t, s.Close())
 }
+
+func TestTheSweepOfACachedStateStopsYieldingBeforeABlockHasToWaitForIt(t *testing.T) {
+	for _, cached := range []bool{true, false} {
+		s, _ := withoutUpkeep(t, vfs.NewMem())
+		w, workload, pressed := s.writer, refchain.New(1, refchain.Reference), []bool{}
+		produceSome(t, s, &workload, 1, 400)
+		must(t, s.Flush())
+		w.direct.Store(!cached)
+		for _, debt := range []int64{0, w.allowedDebt(w.tip()), 0} {
+			w.tip().SweepDebt = debt
+			must(t, s.upkeep.headWillMove())
+			pressed = append(pressed, w.precedence.isHurried())
+		}
+		if !slices.Equal(pressed, []bool{false, cached, false}) {
+			t.Errorf("cached: %v; with nothing due, all that may be, and nothing again, upkeep is pressed: %v", cached, pressed)
+		}
+	}
+}

@@ -138,9 +138,15 @@ func (w *writer) awaitSweep() {
 }
 
 // late is how much more is due than may wait.
-func (w *writer) late(v *version) int64 {
-	return max(v.SweepDebt-w.budget.sweepStep(v.totals)-v.extentBytes/128, 0)
+func (w *writer) late(v *version) int64 { return max(v.SweepDebt-w.allowedDebt(v), 0) }
+
+func (w *writer) allowedDebt(v *version) int64 {
+	return w.budget.sweepStep(v.totals) + v.extentBytes/128
 }
+
+// lags says that blocks will soon wait for the sweep of a state in the page cache. That needs cores and not the disk, so
+// they should run side by side. See journal/withheld-cores.md.
+func (w *writer) lags(v *version) bool { return !w.direct.Load() && v.SweepDebt > w.allowedDebt(v)/2 }
 
 // overdue is what a pass of some writes must sweep itself, because there has been no time between blocks. That
 // is about twice what it can make due, so the debt that a large window leaves does not hold up the next block.

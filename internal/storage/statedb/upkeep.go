@@ -120,7 +120,7 @@ func (u *upkeep) holdBack(window bool) error {
 		w.awaitSweep()
 	}
 	overdue := c.overdue()
-	if w.precedence.press(overdue >= pressingOverdue); overdue >= mostOverdue && !window {
+	if w.precedence.press(overdue >= pressingOverdue || w.lags(w.tip())); overdue >= mostOverdue && !window {
 		c.await() // the one that is under way may be enough
 		overdue = c.overdue()
 	}
