@@ -36,6 +36,9 @@ type worker struct {
 	tiles   arena // the fixed parts of pages, and what is copied of their leaves
 	space   arena
 
+	displaced      []int // the leaves of undo whose entries have yet to be logged
+	displacedBytes []byte
+
 	extentBytes int64         // among the wants
 	reading     time.Duration // that they took
 	rewriter    rewriter
@@ -107,6 +110,7 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	w.space.reset()
 	w.tiles.reset()
 	w.entries, w.extentBytes = w.entries[:0], 0
+	w.displaced, w.displacedBytes = w.displaced[:0], w.displacedBytes[:0]
 	defer w.letGo()
 	if len(edits) > 0 && p.times != nil && p.direct.Load() {
 		defer func(began time.Time) { p.times.add(w.reading, time.Since(began)) }(time.Now())
@@ -124,6 +128,7 @@ func (w *worker) runTask(p *pass, n *node, at proof.Prefix, edits []edit, undo *
 	if err := w.build(); err != nil {
 		return outcome{}, err
 	}
+	w.logDisplaced()
 	w.run()
 	for _, o := range w.owed {
 		*o.to = w.hashOf(o.cell)
@@ -607,7 +612,7 @@ func (w *worker) describeGroup(g *touchedGroup, depth uint8, start int32) timeli
 			return w.subtree(w.keyed, int(depth))
 		}
 		if w.pass.keepUndo && len(edits) > 0 {
-			w.undo.leaves = append(w.undo.leaves, w.pass.undoLeaf(path, stored, waiting))
+			w.addUndo(path, stored, waiting)
 		}
 		t := timeline{from: uint32(len(w.moments))}
 		switch {
@@ -628,17 +633,33 @@ func (w *worker) describeGroup(g *touchedGroup, depth uint8, start int32) timeli
 
 func (c *circuit) givenLeaf(l *leaf) cell { return c.given(&l.hash, l.keys()) }
 
-// undoLeaf is the leaf that brings back what a key had before an edit.
-func (p *pass) undoLeaf(path *path, stored *entry, waiting *leaf) leaf {
-	if waiting != nil {
-		return *waiting
-	}
+// addUndo adds the leaf that brings back what a key had before an edit.
+func (w *worker) addUndo(path *path, stored *entry, waiting *leaf) {
 	l := leaf{path: *path}
-	if stored != nil {
+	if waiting != nil {
+		l = *waiting
+	} else if stored != nil {
 		l.hash = stored.leafSum
-		l.setPlace(p.logs[valueLog].append(stored.raw), len(stored.raw))
+		l.setPlace(0, len(stored.raw))
+		w.displaced, w.displacedBytes = append(w.displaced, len(w.undo.leaves)), append(w.displacedBytes, stored.raw...)
 	}
-	return l
+	if w.undo.leaves = append(w.undo.leaves, l); len(w.displacedBytes) >= appendBufferBytes {
+		w.logDisplaced()
+	}
+}
+
+// logDisplaced takes the log's lock about once for a task, since all workers stand still while one that has it is off its core.
+func (w *worker) logDisplaced() {
+	if len(w.displaced) == 0 {
+		return
+	}
+	at := w.pass.logs[valueLog].append(w.displacedBytes)
+	for _, i := range w.displaced {
+		l := &w.undo.leaves[i]
+		l.setPlace(at, l.size())
+		at += uint64(l.size())
+	}
+	w.displaced, w.displacedBytes = w.displaced[:0], w.displacedBytes[:0]
 }
 
 // layers are what is known of some keys, from the oldest to the newest. Each is in path order.
