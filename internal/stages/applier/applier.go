@@ -249,6 +249,9 @@ func (a *Applier) bestSaved() *node {
 func (a *Applier) extend(target *node) {
 	at := a.head.Applied()
 	count := min(target.Height-at.Height, MaxBatch)
+	if count <= blocktree.TipBlocks {
+		count = 1
+	}
 	path := a.next(at, target, at.Height+count, a.isAtHand)
 	if len(path) == 0 {
 		return
