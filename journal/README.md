@@ -90,6 +90,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [trial-of-joining.md](trial-of-joining.md) | What a tester found in the page log and in joins under power cuts, and how long an aged tree takes to open |
 | [trial-of-signers.md](trial-of-signers.md) | What a tester found in settling, overruling, restoring and upgrading, and whether the signers' changed tests are as strict |
 | [trial-of-the-signers-records.md](trial-of-the-signers-records.md) | What a tester found in changes of key amid faults, in the lone signer and in the return of the lead |
+| [trial-of-one-node.md](trial-of-one-node.md) | A rise in CPU that did not repeat, and how much of a query's p99 was the caller's |
 | [trial-of-state.md](trial-of-state.md) | What a tester found in patches at the head and in the replacement of a state, and what held |
 | [trial-of-state-upkeep.md](trial-of-state-upkeep.md) | What a tester found in upkeep beside blocks, runs and the rested sweep, and what held |
 | [trial-of-subscribers.md](trial-of-subscribers.md) | What a tester found in undos and in queries that wait for the disk, and why queries are slow after a restart |
@@ -115,6 +116,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [patching-at-the-head.md](patching-at-the-head.md) | Replacing a bad sector from a peer while the node stays live, and why any block's keys will do |
 | [cheaper-packets.md](cheaper-packets.md) | What a block costs outside the state, and why the node does not use Go's timers |
 | [one-reader.md](one-reader.md) | One goroutine for the sockets and the timers, what a block and a query still cost, and a cure for queries that lost |
+| [withheld-cores.md](withheld-cores.md) | Where a node waits when a hypervisor takes its cores in slices, and what helped |
 | [default-memory.md](default-memory.md) | How the budget follows the state, and how nodes share a machine without knowing of each other |
 | [one-node.md](one-node.md) | What a block and a query cost one node, and why waking threads was most of it |
 | [cold-state.md](cold-state.md) | Halving the reads at the tip of a state nineteen times its memory, and what that costs in writing |

@@ -145,4 +145,4 @@ Do the cures hold under a hypervisor, at the peak, with `hosts-peak`'s 100 machi
 | Missing pairs, all on one machine | 306, 0 | 179, 0 |
 
 No promise was broken. **No leader was starved in these runs, so its cure was not put to the test.** In the first new run the near member's machine lost 35% of its CPU, and in the first old one 2%, which explains that release.
-**A machine that loses three fifths of its CPU still loses the peak**, in both builds. Its node now says why: `busy-cores`, and `lagging` in applying. The new build also took 5 to 7% more CPU.
+**A machine that loses three fifths of its CPU still loses the peak**, in both builds. Its node now says why: `busy-cores`, and `lagging` in applying. The new build also took 5 to 7% more CPU, which [did not repeat on one machine](trial-of-one-node.md).

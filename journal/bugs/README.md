@@ -819,6 +819,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4034](B4034-crawl-ignores-a-bad-bootstrap.md) | `tessel crawl` ignores a bootstrap without an id | fixed |
 | [B4035](B4035-trial-spent-on-the-release.md) | A trial of TCP is spent on peers that cannot move | fixed |
 | [B4036](B4036-newcomers-starve-behind-a-cap.md) | Newcomers behind one capped supplier hardly advance | open |
+| [B4050](B4050-blocks-and-the-sweep-took-turns.md) | On withheld cores, blocks and the sweep took turns | fixed |
 | [B4090](B4090-restart-ignores-the-state-file.md) | A stranded download was never begun again while `--snapshot` was given | fixed |
 | [B4091](B4091-early-download-without-rest.md) | Peers that sent each block at the last moment had a node fetch states without rest | fixed |
 | [B4110](B4110-snap-sync-of-a-short-chain.md) | `--client-sync` on a chain of 64 blocks or fewer left geth stuck | fixed |
