@@ -45,7 +45,21 @@ All 1,359 were equal, outside 15 tests of power cuts. Those draw their cuts anew
 
 ## Why it did not shrink
 
-The aim was a smaller package, and it was missed. Its size is in special cases.
+The aim was a smaller package, and it was missed. Its size is in special cases. Fifteen were switched off in turn, and none was removed.
+
+| Switched off | What then fails a test |
+|---|---|
+| A tiny archive replays at once | Four tests, which meet a wait of 30 s |
+| A failed salvage is planned again | New damage during a salvage |
+| Going back to the fork with the losing diffs; deleting those blocks after a restart | A state without history on a losing branch |
+| Reading the blocks above a download, or all of an archive's, before the old state is given up | One bad block among them |
+| Looking at a kept state again when its headers return; naming the certificate that it waits for | A node that has lost its blocks too |
+| Turning from the node's own blocks to peers' chunks | An archive with a bad block |
+| Taking later chunks back; keeping them beside a replay | A pruned node without a checkpoint |
+| Peers' word that a block is pruned | A snapshot that should begin again soon |
+
+Three failed nothing in a run of the repair tests, which left out the long ones, those of power cuts and those of read errors. They stay, since passing tests do not show a rule about data to be idle:
+reading the state again after read errors, which the manual promises; going back to a kept state once finality has overtaken its download; and keeping a salvaged state that has just been taken back.
 
 [Reconciling with a peer by hashes](replacing-a-state.md#the-options) would replace several at once. It needs a new message and a new format, and cannot spare the replay of a node that has no checkpoint.
 
