@@ -471,14 +471,19 @@ func (w *window) holdWhole(pt *part, whole *segment.Segment) {
 
 // hasLeft reports that all of a segment's block has left its publisher. It has if it has come here whole,
 // or if any segment of a descendant has, since each stripe leaves in order. The block itself may have been fetched.
+// But a descendant says nothing for a block of which only a part has come: a later publisher or a standby may have sent it.
 func (w *window) hasLeft(m *segment.Manifest) bool {
 	left := make(map[chain.Ref]bool)
+	var whole, torn bool // attempts at this block
 	for _, a := range w.attempts {
 		if a.isWhole() && !slices.ContainsFunc(a.parts, func(pt *part) bool { return pt.mended }) {
-			left[a.header.Ref()] = true
+			left[a.header.Ref()], whole = true, whole || a.parent == m.Parent
 		} else if slices.ContainsFunc(a.parts, (*part).hasCome) {
-			left[a.parent] = true
+			left[a.parent], torn = true, torn || a.parent == m.Parent
 		}
+	}
+	if torn && !whole {
+		return false
 	}
 	for block := range left {
 		// Every ancestor has left too. The next that is listed takes over the walk.

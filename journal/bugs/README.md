@@ -807,6 +807,8 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B3950](B3950-refused-packet-ends-a-connection.md) | One packet that the machine refuses ends a QUIC connection | fixed |
 | [B3951](B3951-datagrams-from-the-wrong-address.md) | Datagrams leave from another address than was dialled | fixed |
 | [B3952](B3952-policed-udp.md) | A node whose UDP is policed falls behind for good, though TCP is free | fixed |
+| [B3970](B3970-torn-block-behind-its-child.md) | A half-sent streamed block was not sent again if a part of its child had come | fixed |
+| [B3971](B3971-streamed-block-waits-for-two-leaders.md) | A streamed block can wait over 2.5 s when two leaders are lost | open |
 | [B3990](B3990-repair-waits-without-advice.md) | A repair that waited for pruned blocks did not name the checkpoint that would end the wait | fixed |
 | [B3991](B3991-early-download-saved-by-count.md) | A power cut could lose all of a download that had begun during the wait for a block | fixed |
 | [B4010](B4010-signers-built-on-a-thiefs-block.md) | Running signers built on a thief's block, which the watcher would then have certified | fixed |

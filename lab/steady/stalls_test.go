@@ -73,6 +73,27 @@ func TestNoBlockIsHeldUpWhenAGroupLosesItsLeaderAndThenTheNext(t *testing.T) {
 	}
 }
 
+func TestAStreamedBlockOutlastsTwoLostLeadersOnOtherSeeds(t *testing.T) {
+	testmark.Long(t)
+	s := scenarioAt(t, "../../scenarios/group-failover.yaml")
+	s.Chain.Stream = true
+	var worst float64
+	t.Run("within 4 s", func(t *testing.T) {
+		for _, seed := range []uint64{6, 7} {
+			worst = max(worst, float64(report.New(simulateAny(t, s.Plan(seed)), s).TipLagMs.Max))
+		}
+		if worst > 4000 {
+			t.Errorf("the worst pair took %.0f ms", worst)
+		}
+	})
+	t.Run("within 2.5 s", func(t *testing.T) {
+		testmark.KnownRace(t, "B3971")
+		if worst > 2500 {
+			t.Errorf("the worst pair took %.0f ms", worst)
+		}
+	})
+}
+
 // Seed 1 must pass. About one draw in twelve fails, so the bound on the others is on how many do.
 func TestANetworkGoesLiveBehindAThinPublisherOfTinyBlocks(t *testing.T) {
 	testmark.Long(t)
