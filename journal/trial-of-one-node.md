@@ -21,7 +21,7 @@ Twelve real nodes then ran 200 blocks, of which 170 were full, on 32 cores with 
 So the CPU is the same to within 3%, and three runs cannot tell the p99s apart. Five nodes on eight busy cores took 96 ms at `1757ca8f`, 87 at `2e172054` and 89 later, in one run each.
 Their profiles showed no new line. That a batch shares one time of arrival was not tested by itself, and twelve nodes say little about the routes of a hundred.
 
-Those profiles did show that **5 to 6% of a lab node's CPU was the lab's own meter**, in every build, as it searched `/proc` for threads twice a block. It now keeps their files open. All the figures above include the old meter.
+Those profiles did show that **5 to 6% of a lab node's CPU was the lab's own meter**, in every build, as it searched `/proc` for threads twice a block. It now keeps their files open, and took under 1% in a run of two nodes. All the figures above include the old meter.
 
 ## Whose is a query's p99?
 
@@ -35,10 +35,11 @@ The node had 2.9 GB of cold state, eight cores, the peak and 5,000 queries a sec
 | The former caller | 11.7, 12.5 | | | |
 | Paced by Go's timers, at an ordinary priority | 13.9 | 8.1 | 6.1 | 6.6 |
 | Paced by the kernel, at a real-time priority | **3.9, 5.2, 9.7** | 0.1, 0.8, 1.0 | 3.8, 4.9, 9.2 | 0.2, 0.8, 0.6 |
+| The same later, for 12 s | **3.6, 4.0, 4.3, 4.4** | 0.1, 0.1, 0.5, 0.2 | 3.4, 3.9, 4.1, 4.3 | 0.2, 0.2, 0.3, 0.2 |
 | The same at an ordinary priority, while the machine was so busy that the node lost the peak | 68.6 | 48.6 | 30.2 | 10.0 |
 
 A late caller also sends its queries in bursts, which then wait for each other in the node. `peak.sh` now runs the third row's caller.
 It is as strict: the figure that is held to the limit still runs from when a query was due until its answer has been decoded, the same answers are checked, and a broken connection now ends the run.
 Queries come evenly, and on all 100 connections in turn, so their CPU may differ from earlier figures.
 
-**The limit of 5 ms was met in one run of those three.** Ten minutes on a quiet machine have not been run with this caller.
+**The limit of 5 ms was met in five runs of those seven.** Ten minutes on a quiet machine have not been run with this caller.

@@ -57,4 +57,6 @@ Fewer threads did harm: with `GOMAXPROCS=4`, before the changes, it was 1,089 an
 
 A block needs 95 ms of the 250 that are left, but each hand-over between threads meets a withheld core two times in three, and then waits 10 ms. A save alone takes 90 to 130 ms at p99.
 A later trace was of a bad run (216 and 2,414 ms) on a busy machine, with waiting blocks applied together too. There blocks waited 0.7 s of 8 for the sweep. All workers together waited 3.3 s for the logs' locks, which are held during writes, and 0.9 for the heap's.
-None of this has been run under a real hypervisor, or on a cold state.
+None of this has been run on the hundred machines, nor with a cold state on withheld cores.
+
+With its cores left alone, a cold node of 2.9 GB under 5,000 queries a second took 32, 54 and 38, 56 ms before the changes, and 31, 42 and 44, 210 after. That was on a busy machine, and in the last of those its saves took 94 ms at p99, against 14 to 18.
