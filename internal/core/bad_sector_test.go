@@ -20,7 +20,7 @@ import (
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
-	"github.com/tessel-network/tessel/internal/stages/patch"
+	"github.com/tessel-network/tessel/internal/stages/recovery"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -296,12 +296,12 @@ func TestOnlyTheLostKeysAreRefusedUntilASalvageTakesOverFromSilentPeers(t *testi
 				w.must(err)
 			}
 		}
-		if w.play(patch.Patience * 2 / 5); lost == 0 || lost > sectorKeys/10 {
+		if w.play(recovery.PatchPatience * 2 / 5); lost == 0 || lost > sectorKeys/10 {
 			t.Fatalf("%d keys were refused", lost)
 		}
 	}
 	w.expectPrompt()
-	w.play(patch.Patience / 2)
+	w.play(recovery.PatchPatience / 2)
 	w.expectSound() // from its own blocks
 }
 
@@ -343,7 +343,7 @@ func TestPeersThatKeepSendingUselessPartsDoNotPutOffTheSalvage(t *testing.T) {
 				for range 30 {
 					_ = w.query(w.victim.height(), w.random.IntN(sectorKeys))
 				}
-				if w.net.Now()-began > 2*patch.Patience {
+				if w.net.Now()-began > 2*recovery.PatchPatience {
 					t.Fatal("it still waits for parts")
 				}
 			}
@@ -363,7 +363,7 @@ func TestALoneArchiveSoonRepairsABadSectorFromItsOwnBlocks(t *testing.T) {
 	if w.disks[w.victim].state.Store().Scrub(t.Context()) == nil {
 		t.Fatal("nothing is lost")
 	}
-	if w.play(patch.Patience * 2 / 3); w.disks[w.victim].state.Damage() != nil {
+	if w.play(recovery.PatchPatience * 2 / 3); w.disks[w.victim].state.Damage() != nil {
 		t.Error("it still waits for a peer")
 	}
 	w.expectSound()

@@ -44,7 +44,7 @@ func (s *Stages) Finalized() *chain.Header { return s.view.Latest().Finalized }
 // HasState reports whether the head is at a state that can be used.
 func (s *Stages) HasState() bool { return s.view.Latest().HasState }
 
-// Best is the tip of the chain that the node offers to peers; see blocktree.Head.Offered.
+// Best is the tip of the chain that the node offers to peers; see stage.Head.Offered.
 func (s *Stages) Best() *chain.Header { return s.head.Offered().Header }
 
 // Certificate is the highest that has been offered, or nil.

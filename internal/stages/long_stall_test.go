@@ -18,7 +18,7 @@ import (
 const (
 	trunkWindow, trunkUnfinal = 16, 20
 	// trunkMemory is the tree's limit and the pages that are in use. It leaves out the last header of each page,
-	// and the pages that await a commit (window.Slack). trunkTotal counts those too.
+	// and the pages that await a commit (stage.WindowSlack). trunkTotal counts those too.
 	trunkMemory = trunkUnfinal + 5*trunkWindow
 	trunkTotal  = 152
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/finality"
-	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
 )
@@ -133,7 +133,7 @@ func (s *Stages) restart(done func()) {
 	awaitIdle = func() {
 		switch {
 		case s.ended.Load():
-		case s.loop.Underway() != loop.Underway{}:
+		case s.loop.Underway() != view.Underway{}:
 			s.env.After(idlePoll, awaitIdle)
 		default:
 			s.replan(done)
@@ -188,10 +188,10 @@ func (s *Stages) announceHead(before *view.Picture) {
 	if !before.HasState || head.Ref() == before.Head.Ref() {
 		return
 	}
-	change := loop.HeadChange{Head: head, Unlisted: true}
+	change := stage.HeadChange{Head: head, Unlisted: true}
 	for height := min(before.Head.Height, head.Height); height >= max(old[0].Height, now[0].Height); height-- {
 		if i, j := height-old[0].Height, height-now[0].Height; old[i].Hash() == now[j].Hash() {
-			change = loop.HeadChange{Head: head, Removed: slices.Clip(old[i+1:]), Added: slices.Clip(now[j+1:])}
+			change = stage.HeadChange{Head: head, Removed: slices.Clip(old[i+1:]), Added: slices.Clip(now[j+1:])}
 			s.applier.KeepFork(s.tree.Get(now[j].Ref()))
 			break
 		}
@@ -199,7 +199,7 @@ func (s *Stages) announceHead(before *view.Picture) {
 	if s.head.HasState() {
 		s.loop.NotifyHead(change)
 	} else {
-		s.loop.NotifyHead(loop.HeadChange{Head: s.genesis, Unlisted: true})
+		s.loop.NotifyHead(stage.HeadChange{Head: s.genesis, Unlisted: true})
 	}
 }
 

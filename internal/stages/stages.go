@@ -28,21 +28,15 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/applier"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/headers"
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
-	"github.com/tessel-network/tessel/internal/stages/loop"
-	"github.com/tessel-network/tessel/internal/stages/patch"
 	"github.com/tessel-network/tessel/internal/stages/payloads"
-	"github.com/tessel-network/tessel/internal/stages/reader"
 	"github.com/tessel-network/tessel/internal/stages/recovery"
-	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
-	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -50,7 +44,7 @@ import (
 
 // Stages takes blocks from arrival to the head.
 type Stages struct {
-	*reader.Reader
+	*payloads.Reader
 
 	// These outlast a restart for a rules record, as do state and view; see rules.go.
 	env           machine.Env
@@ -69,10 +63,10 @@ type Stages struct {
 
 	genesis *chain.Header
 	state   storage.State
-	loop    *loop.Loop
-	tree    *blocktree.Tree
-	head    *blocktree.Head
-	saver   *saver.Saver
+	loop    *stage.Loop
+	tree    *stage.Tree
+	head    *stage.Head
+	saver   *stage.Saver
 	view    *view.Writer
 
 	finality *finality.Tracker
@@ -81,7 +75,7 @@ type Stages struct {
 	payloads *payloads.Stage
 	liveness *liveness.Monitor
 	applier  *applier.Applier
-	patcher  *patch.Patcher
+	patcher  *recovery.Patcher
 	snapshot *snapshot.Syncer
 	recovery *recovery.Recovery
 }
@@ -115,7 +109,7 @@ func (s *Stages) build(plan *finality.Plan) error {
 	s.config.Genesis, s.keys = plan.Genesis, keys{lacking: plan.LacksRules, changed: s.keys.changed}
 	env, config, former, formerApplier := s.env, s.config, s.loop, s.applier
 	s.newSettings = !config.Offline && !config.isRecordedIn(plan.Progress)
-	s.loop = loop.New(env, s.log, loop.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
+	s.loop = stage.NewLoop(env, s.log, stage.Hooks{Work: s.work, Error: s.handleError, Failed: s.markRecovered})
 	if former != nil {
 		s.loop.Succeed(former)
 		s.view.Thaw()
@@ -127,7 +121,7 @@ func (s *Stages) build(plan *finality.Plan) error {
 		wake = func() { config.ReaderCall(func() { s.loop.React() }) }
 	}
 	shared.Open(plan.Progress, cmp.Or(config.MemoryBytes, 64<<20),
-		window.Config{Bytes: config.WindowBytes, Headers: config.WindowHeaders, Unfinal: config.UnfinalHeaders, MemoryBytes: config.HeaderBytes},
+		stage.WindowConfig{Bytes: config.WindowBytes, Headers: config.WindowHeaders, Unfinal: config.UnfinalHeaders, MemoryBytes: config.HeaderBytes},
 		view.Config{Freshness: live, Timeout: config.ReaderTimeout, Wake: wake, StateHistory: config.StateHistory, ScanTime: config.ScanTime})
 	s.genesis, s.tree, s.head, s.saver = shared.Tree.Root().Header, shared.Tree, shared.Head, shared.Saver
 	if former == nil { // other goroutines read it
@@ -142,10 +136,10 @@ func (s *Stages) build(plan *finality.Plan) error {
 	s.payloads = payloads.New(shared, s.finality, s.repairer, s.headers)
 	s.liveness = liveness.New(shared, s.finality, s.headers, live)
 	s.applier = applier.New(shared, saved, s.payloads, s.liveness, applier.Config{Readers: config.Readers, ForkTime: config.ForkTime, StateHistory: config.StateHistory})
-	s.patcher = patch.New(shared, saved, s.applier, config.Patches)
+	s.patcher = recovery.NewPatcher(shared, saved, s.applier, config.Patches)
 	s.snapshot = snapshot.New(shared, s.finality, saved, s.applier, snapshot.Config{Genesis: s.genesis, Seed: config.Seed})
 	s.recovery = recovery.New(shared, s.finality, saved, s.headers, s.applier, s.snapshot, s.liveness, config.Offline)
-	s.Reader = reader.New(env, shared, saved, s.payloads)
+	s.Reader = payloads.NewReader(env, shared, saved, s.payloads)
 
 	// The state has one job at a time. A patch goes first, and recovery must see whether the applier has one for it. Liveness
 	// judges what those before it report. Headers reads the pages that those before it have asked for.

@@ -10,7 +10,6 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/headers"
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
-	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/payloads"
 	"github.com/tessel-network/tessel/internal/stages/recovery"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
@@ -98,8 +97,8 @@ func SliceFor(id wire.PeerID) blockstore.Slice { return history.SliceFor(id) }
 // The rest of a node imports none of the packages below this one. These are the names
 // of theirs that it needs; each is described where it is declared.
 type (
-	Listener   = loop.Listener
-	HeadChange = loop.HeadChange
+	Listener   = stage.Listener
+	HeadChange = stage.HeadChange
 	Gap        = headers.Gap
 	Need       = payloads.Need
 	Mode       = view.Mode

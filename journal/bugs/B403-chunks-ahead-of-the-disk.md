@@ -18,7 +18,7 @@ The tip's headers and certificates alone kept one commit waiting behind another,
 A chunk whose block is known to be final waits for the commit that saves that (`Offer` in `stages/snapshot`). It waits for two commits at most, and a peer cannot make it wait by naming a block that is not final.
 It counts among the unsaved bytes that pause downloads, and its request stays open.
 
-A commit of at most 128 headers and no payload is timed from its own start (`trickle` in `stages/saver`).
+A commit of at most 128 headers and no payload is timed from its own start (`trickle` in `stages/stage`).
 
 A commit that takes as long as 32 to 64 blocks can still keep the first chunk from being asked for or taken, as that must be within 64 blocks of finality. That is over a minute with blocks of 2 s. It was not run.
 

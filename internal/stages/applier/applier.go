@@ -20,16 +20,12 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
-	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/payloads"
-	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
-	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -44,7 +40,7 @@ const (
 	usualWriteBytes = 128
 )
 
-type node = blocktree.Node
+type node = stage.Node
 
 // Config is what an operator decides; stages.Config explains each.
 type Config struct {
@@ -61,13 +57,13 @@ type Config struct {
 // or because finality has ruled it out.
 type Applier struct {
 	stage.Defaults
-	loop     *loop.Loop
+	loop     *stage.Loop
 	store    storage.Store
 	state    storage.State
-	tree     *blocktree.Tree
-	head     *blocktree.Head
-	saver    *saver.Saver
-	window   *window.Window
+	tree     *stage.Tree
+	head     *stage.Head
+	saver    *stage.Saver
+	window   *stage.Window
 	history  *history.History
 	payloads *payloads.Stage
 	liveness *liveness.Monitor
@@ -176,7 +172,7 @@ func (a *Applier) Step() {
 		}
 	case fork != at:
 		a.switchTo(fork, target)
-	case final > at.Height+blocktree.TipBlocks:
+	case final > at.Height+stage.TipBlocks:
 		a.replay(target)
 	default:
 		a.extend(target)
@@ -249,7 +245,7 @@ func (a *Applier) bestSaved() *node {
 func (a *Applier) extend(target *node) {
 	at := a.head.Applied()
 	count := min(target.Height-at.Height, MaxBatch)
-	if count <= blocktree.TipBlocks {
+	if count <= stage.TipBlocks {
 		count = 1
 	}
 	path := a.next(at, target, at.Height+count, a.isAtHand)
@@ -257,7 +253,7 @@ func (a *Applier) extend(target *node) {
 		return
 	}
 	path, _ = takeBytes(path, int64(min(a.state.WindowBytes(), maxBatchBytes)))
-	if len(path) > blocktree.TipBlocks {
+	if len(path) > stage.TipBlocks {
 		a.window.SetPlan(statedb.Plan{}, 0)
 		a.beginBatch(path)
 	}
@@ -425,7 +421,7 @@ func (a *Applier) checkedDiff(h *chain.Header, b *chain.Block, checked bool) (_ 
 // unwinding is a way back that waits until its reason is saved.
 type unwinding struct {
 	to    *node
-	saved saver.Barrier
+	saved stage.Barrier
 }
 
 // unwind leaves a branch that finality has ruled out, even for a lighter one. It first

@@ -1,7 +1,7 @@
 package applier
 
 import (
-	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
@@ -14,7 +14,7 @@ import (
 // Invariant: the head follows the state past a ceiling only once another, or none, has been saved.
 type ceiling struct {
 	height uint64
-	saved  saver.Barrier
+	saved  stage.Barrier
 }
 
 // ceilingAllows brings the ceiling up to the state's block or removes it, and reports whether that is saved.

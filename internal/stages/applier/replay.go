@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
 
@@ -94,7 +94,7 @@ func (a *Applier) gather(longest time.Duration) {
 func (a *Applier) isFull(end *node) bool {
 	at := a.head.Applied()
 	// Where finality keeps up with the tip, the last few final blocks are always on their way.
-	littleFollows := end.Height+blocktree.TipBlocks >= a.saver.FinalRun().Last || end == a.tree.Best()
+	littleFollows := end.Height+stage.TipBlocks >= a.saver.FinalRun().Last || end == a.tree.Best()
 	return littleFollows ||
 		end.Height-at.Height >= uint64(a.window.Headers()/2) ||
 		end.BytesSince(at) >= min(2*a.window.ReplayBytes(), a.window.Bytes()/2)
@@ -129,7 +129,7 @@ func (a *Applier) replayBatch(path []*node) {
 	var plan statedb.Plan
 	a.move(path, min(last, a.oldestWanted(goal)), cost, func() error {
 		err := a.state.Apply(a.loop.Context(), blocks)
-		if last+blocktree.TipBlocks < goal {
+		if last+stage.TipBlocks < goal {
 			plan = a.state.Plan(goal)
 		}
 		if err == nil && plan.SpillBytes > 0 {

@@ -5,14 +5,14 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/segment"
 )
 
 const (
 	// maxAttempts are followed at once, each on another parent. A node at the tip
 	// needs no more, and with maxAttemptBytes it bounds the writes that wait.
-	maxAttempts = blocktree.TipBlocks + 1
+	maxAttempts = stage.TipBlocks + 1
 	// maxAttemptBytes of one attempt's writes are taken, which is all that an honest
 	// sequencer streams. The rest waits for the signed block.
 	maxAttemptBytes = segment.MaxAttemptBytes
@@ -56,7 +56,7 @@ type pass struct {
 // Speculate takes the writes of one segment; see stages.Stages.Speculate.
 func (a *Applier) Speculate(parent chain.Ref, attempt uint64, index int, writes []byte) {
 	at := a.head.Applied()
-	near := parent.Height >= at.Height && parent.Height <= at.Height+blocktree.TipBlocks
+	near := parent.Height >= at.Height && parent.Height <= at.Height+stage.TipBlocks
 	if a.loop.Stopped() || !near {
 		return
 	}

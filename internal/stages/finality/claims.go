@@ -6,7 +6,7 @@ import (
 	"sort"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -54,7 +54,7 @@ func (t *Tracker) offer(c *chain.Certificate, mayRead bool) bool {
 		return false
 	}
 	t.saver.SaveProgress()
-	if t.head.Node().Dead() || t.Halted() || c.Block.Height > t.head.Height()+blocktree.TipBlocks {
+	if t.head.Node().Dead() || t.Halted() || c.Block.Height > t.head.Height()+stage.TipBlocks {
 		t.saver.Hurry()
 	}
 	t.loop.React()

@@ -28,11 +28,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
-	"github.com/tessel-network/tessel/internal/stages/loop"
-	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/stage"
-	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -60,12 +56,12 @@ type Tracker struct {
 
 // basis is the stages' shared parts, and the terms in force.
 type basis struct {
-	loop    *loop.Loop
+	loop    *stage.Loop
 	store   storage.Store
-	tree    *blocktree.Tree
-	head    *blocktree.Head
-	saver   *saver.Saver
-	window  *window.Window
+	tree    *stage.Tree
+	head    *stage.Head
+	saver   *stage.Saver
+	window  *stage.Window
 	genesis chain.Hash
 	terms   blockstore.Terms
 

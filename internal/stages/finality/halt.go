@@ -5,8 +5,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
-	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
@@ -89,7 +88,7 @@ type halts struct {
 	*basis
 	evidence  blockstore.Evidence
 	halt      Halt               // always HaltOf(evidence, terms)
-	haltSaved saver.Barrier      // all that led to it
+	haltSaved stage.Barrier      // all that led to it
 	disputed  blockstore.Finding // the lowest contradiction in this run that rests on the checkpoint; see certify
 }
 
@@ -150,7 +149,7 @@ func (h *halts) certify(run *blockstore.Run, height uint64) {
 
 // judge halts if a final block is dead. If its header breaks a rule it is marked invalid
 // on disk too, as a later start may not have it in memory beside its parent.
-func (h *halts) judge(n *blocktree.Node) {
+func (h *halts) judge(n *stage.Node) {
 	if !n.Dead() {
 		return
 	}

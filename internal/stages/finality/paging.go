@@ -5,7 +5,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -33,7 +33,7 @@ type pager struct {
 	*basis
 	*runList
 	*halts
-	leaving []*blocktree.Node // final, and too far from the head to stay in memory
+	leaving []*stage.Node // final, and too far from the head to stay in memory
 	evicted Extent
 	loading bool
 	lost    *storage.LostHeaders // one stretch at a time
@@ -44,7 +44,7 @@ func (p *pager) Evicted() Extent { return p.evicted }
 
 // Evict drops from memory the distant final headers that are now on disk.
 func (p *pager) Evict() {
-	p.leaving = slices.DeleteFunc(p.leaving, func(n *blocktree.Node) bool {
+	p.leaving = slices.DeleteFunc(p.leaving, func(n *stage.Node) bool {
 		if n.Attached() || n.Height <= p.window.Horizon() || p.tree.Get(n.Ref()) != n {
 			return true
 		}

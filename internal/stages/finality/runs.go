@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -127,7 +127,7 @@ func (l *runList) knownFor(c claim) (_ chain.Hash, ok bool) {
 
 // Add puts a header in the tree, with the parts that are saved. It is dead from the
 // start if it is marked invalid, or if finality excludes it.
-func (l *runList) Add(e blockstore.Entry) *blocktree.Node {
+func (l *runList) Add(e blockstore.Entry) *stage.Node {
 	n := l.tree.Add(e.Header)
 	n.Notes.SetSeen(l.loop.Now().Sub(l.loop.Start))
 	if l.Excludes(e.Header) {

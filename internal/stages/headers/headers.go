@@ -9,13 +9,9 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/history"
-	"github.com/tessel-network/tessel/internal/stages/loop"
-	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/stage"
-	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -39,13 +35,13 @@ const (
 // Invariant: a header that it adds to the tree is queued to be saved in the same turn.
 type Stage struct {
 	stage.Defaults
-	loop     *loop.Loop
+	loop     *stage.Loop
 	store    storage.Store
 	state    storage.State
-	tree     *blocktree.Tree
-	head     *blocktree.Head
-	saver    *saver.Saver
-	window   *window.Window
+	tree     *stage.Tree
+	head     *stage.Head
+	saver    *stage.Saver
+	window   *stage.Window
 	finality *finality.Tracker
 	repairer *history.Repairer
 
@@ -139,7 +135,7 @@ func (s *Stage) Submit(h *chain.Header) {
 // make progress always may, so a flood of others cannot stall the node.
 func (s *Stage) roomFor(headers []*chain.Header) bool {
 	crowd, room := s.window.Crowd(), s.window.Headers()
-	full := s.tree.Len() >= s.window.Limit()+window.Slack // folding waits for the disk
+	full := s.tree.Len() >= s.window.Limit()+stage.WindowSlack // folding waits for the disk
 	if !full && crowd < crowdFactor*room && (len(headers) > 1 || (crowd < room && len(s.tree.Bottoms()) < maxFragments)) {
 		return true
 	}
@@ -186,7 +182,7 @@ func (s *Stage) keep(h *chain.Header, alone bool) {
 // checkHeight catches a header that names a recent block as its parent but does
 // not follow it in height. It would otherwise pass for a fragment, and be waited
 // for until finality reached it.
-func (s *Stage) checkHeight(n *blocktree.Node) {
+func (s *Stage) checkHeight(n *stage.Node) {
 	const reach = 1024
 	parent := s.tree.Best()
 	for i := 0; parent != nil && i < reach; i, parent = i+1, parent.Previous() {
@@ -198,7 +194,7 @@ func (s *Stage) checkHeight(n *blocktree.Node) {
 }
 
 // Reject remembers, on disk too, that a signed block breaks a rule.
-func (s *Stage) Reject(n *blocktree.Node, why error) {
+func (s *Stage) Reject(n *stage.Node, why error) {
 	if n.Notes.Held().Has(blockstore.Invalid) {
 		return
 	}

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
-	"github.com/tessel-network/tessel/internal/stages/window"
 )
 
 func TestWhatIsMissingFollowsEveryHeaderThatArrives(t *testing.T) {
@@ -36,7 +36,7 @@ func TestAHeaderThatSkipsAHeightIsInvalidAndNotAFragment(t *testing.T) {
 }
 
 func TestAFullTreeRefusesFarHeadersButRemembersTheBestAndTakesTheNext(t *testing.T) {
-	p, blocks := stagetest.New(t, stagetest.Config{Window: window.Config{Headers: 12}}), stagetest.Grow(stagetest.Genesis, 1)
+	p, blocks := stagetest.New(t, stagetest.Config{Window: stage.WindowConfig{Headers: 12}}), stagetest.Grow(stagetest.Genesis, 1)
 	var last *chain.Header
 	for i := range uint64(100) {
 		last = stagetest.Grow(blocks[0], 1, func(f *chain.Fields) { f.Height, f.Weight = 1e6+2*i, 1e6+2*i }).Tip()
@@ -53,7 +53,7 @@ func TestAFullTreeRefusesFarHeadersButRemembersTheBestAndTakesTheNext(t *testing
 // The only header that is asked for is the first above the dead branch, far from finality and the head.
 func TestAHeaderThatIsAskedForAloneIsKeptBesideALongDeadBranch(t *testing.T) {
 	const length = 4200
-	p := stagetest.New(t, stagetest.Config{Window: window.Config{Headers: 4096}})
+	p := stagetest.New(t, stagetest.Config{Window: stage.WindowConfig{Headers: 4096}})
 	lost, live := stagetest.Grow(stagetest.Genesis, length), stagetest.Grow(stagetest.Genesis, length+50, stagetest.Heavier)
 	p.Headers.Offer(lost.Headers()...)
 	p.Headers.Offer(live[0].Header)
@@ -78,8 +78,8 @@ func TestAHeaderThatIsAskedForAloneIsKeptBesideALongDeadBranch(t *testing.T) {
 
 // The page that is in use holds every branch, so no folding makes room. The heaviest of them is withheld.
 func TestATreeThatStaysOverItsLimitStillFollowsTheTipAfterAMissedBlock(t *testing.T) {
-	p := stagetest.New(t, stagetest.Config{Window: window.Config{Headers: 1024, Unfinal: 1}})
-	for extra := uint64(1); p.Tree.Len() < p.Window.Limit()+window.Slack; extra++ {
+	p := stagetest.New(t, stagetest.Config{Window: stage.WindowConfig{Headers: 1024, Unfinal: 1}})
+	for extra := uint64(1); p.Tree.Len() < p.Window.Limit()+stage.WindowSlack; extra++ {
 		p.Headers.Offer(stagetest.Grow(stagetest.Genesis, 500, func(f *chain.Fields) { f.Weight += extra }).Headers()...)
 	}
 	live := stagetest.Grow(stagetest.Genesis, 2)

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/wire"
@@ -82,10 +82,10 @@ func gapOf(lost *storage.LostHeaders) []Gap {
 
 // search is all that the gaps depend on, besides the final runs.
 type search struct {
-	tree     *blocktree.Tree
+	tree     *stage.Tree
 	version  uint64 // of the tree
 	overflow *chain.Header
-	ready    *blocktree.Node // the best block that is whole with all its ancestors; nil without fragments
+	ready    *stage.Node // the best block that is whole with all its ancestors; nil without fragments
 	horizon  uint64
 	stuck    bool   // the best attached chain ends below the horizon
 	reach    uint64 // the length of a gap, at most
@@ -142,8 +142,8 @@ func (q search) gaps(runs []blockstore.Run) (gaps []Gap) {
 
 // mayWin reports whether a fragment holds a header that beats what the node has whole. Anyone
 // can replay the others, and nobody need have what lies below them.
-func (q search) mayWin(bottom *blocktree.Node) bool {
-	for open := []*blocktree.Node{bottom}; len(open) > 0; {
+func (q search) mayWin(bottom *stage.Node) bool {
+	for open := []*stage.Node{bottom}; len(open) > 0; {
 		n := open[len(open)-1]
 		open = open[:len(open)-1]
 		if q.ready == nil || n.Beats(q.ready.Header) {
@@ -227,5 +227,5 @@ func (q search) hole(tip chain.Ref, low, last uint64) (Gap, bool) {
 }
 
 func (q search) fragmentBetween(low, high uint64) bool {
-	return slices.ContainsFunc(q.tree.Bottoms(), func(n *blocktree.Node) bool { return low < n.Height && n.Height <= high && q.mayWin(n) })
+	return slices.ContainsFunc(q.tree.Bottoms(), func(n *stage.Node) bool { return low < n.Height && n.Height <= high && q.mayWin(n) })
 }

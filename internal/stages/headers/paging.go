@@ -9,8 +9,8 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -121,14 +121,14 @@ func (s *Stage) fold(best *chain.Header) (awaitsCommit bool) {
 	if fits() {
 		return false
 	}
-	keep := func(n *blocktree.Node) bool { return hasOnePart(n) || s.turn.has(n) }
+	keep := func(n *stage.Node) bool { return hasOnePart(n) || s.turn.has(n) }
 	for _, height := range s.tree.Idle() {
 		if !s.isSaved(height) {
 			awaitsCommit = true
 			continue
 		}
-		s.tree.Fold(height, forkchoice.Folding[blocktree.Notes]{Keep: keep, Best: best, MaxFragments: s.foldedFragments()})
-		s.tree.Join(s.window.Limit()/lastHeadersShare, func(n *blocktree.Node) bool { return keep(n) || !isOnDisk(n) })
+		s.tree.Fold(height, forkchoice.Folding[stage.Notes]{Keep: keep, Best: best, MaxFragments: s.foldedFragments()})
+		s.tree.Join(s.window.Limit()/lastHeadersShare, func(n *stage.Node) bool { return keep(n) || !isOnDisk(n) })
 		if fits() {
 			return false
 		}
@@ -173,11 +173,11 @@ func (s *Stage) noteFilling(height uint64) {
 }
 
 // hasOnePart is true of a block that a link could not stand for: it is saved for one stage's cursor, and not for the other's.
-func hasOnePart(n *blocktree.Node) bool {
+func hasOnePart(n *stage.Node) bool {
 	return n.Notes.Saved().Has(blockstore.Body) != n.Notes.Saved().Has(blockstore.Diff)
 }
 
-func isOnDisk(n *blocktree.Node) bool {
+func isOnDisk(n *stage.Node) bool {
 	return n.Notes.Held() == n.Notes.Saved() && !n.Notes.Checking()
 }
 

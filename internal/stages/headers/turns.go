@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 )
 
 // More fragments may be able to win than a folded tree has room for. Nothing tells which of them a peer
@@ -28,7 +28,7 @@ func compareRefs(a, b chain.Ref) int {
 	return cmp.Or(cmp.Compare(a.Height, b.Height), bytes.Compare(a.Hash[:], b.Hash[:]))
 }
 
-func (t *turn) has(n *blocktree.Node) bool {
+func (t *turn) has(n *stage.Node) bool {
 	_, found := slices.BinarySearchFunc(t.tips, n.Ref(), compareRefs)
 	return found
 }

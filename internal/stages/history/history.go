@@ -11,10 +11,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/finality"
-	"github.com/tessel-network/tessel/internal/stages/loop"
-	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -46,12 +43,12 @@ type Config struct {
 
 // deps is what the types of this package work with.
 type deps struct {
-	loop     *loop.Loop
+	loop     *stage.Loop
 	store    storage.Store
 	state    storage.State
-	tree     *blocktree.Tree
-	head     *blocktree.Head
-	saver    *saver.Saver
+	tree     *stage.Tree
+	head     *stage.Head
+	saver    *stage.Saver
 	finality *finality.Tracker
 }
 
@@ -152,7 +149,7 @@ func (h *History) MayMoveBase() bool {
 func (h *History) CheckedHeight() uint64 { return max(h.applied, h.checked.Height) }
 
 // HasChecked reports whether every root from the base up to a final block has been checked.
-func (h *History) HasChecked(final *blocktree.Node) bool {
+func (h *History) HasChecked(final *stage.Node) bool {
 	if final.Height <= h.applied {
 		return true
 	}
@@ -161,7 +158,7 @@ func (h *History) HasChecked(final *blocktree.Node) bool {
 }
 
 // HasCheckedFromBase is HasChecked for a block from the base up, in a node that has skipped no header since.
-func (h *History) HasCheckedFromBase(final *blocktree.Node) bool {
+func (h *History) HasCheckedFromBase(final *stage.Node) bool {
 	return h.finality.Runs()[0].First <= h.base.Height && h.base.Height <= final.Height && h.HasChecked(final)
 }
 
@@ -252,7 +249,7 @@ func (h *History) keeps(height uint64) bool {
 
 // caughtUp reports whether the node is at the tip, and so has time for old blocks.
 func (h *History) caughtUp() bool {
-	return h.restored() && h.head.Height()+blocktree.TipBlocks >= h.finality.Top().Height
+	return h.restored() && h.head.Height()+stage.TipBlocks >= h.finality.Top().Height
 }
 
 // restored reports whether the node is running, and its head is back at the final blocks that it had applied.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -72,7 +72,7 @@ func (h *History) newInspection(last, count uint64, maxBytes int) *inspection {
 // that cannot be read is no reason to stop following the chain.
 func (d *deps) inspect(in *inspection, done func(valid bool)) {
 	var err error
-	cost := machine.Cost{ReadBytes: min(in.maxBytes, int(in.last-in.first+1)*blocktree.UsualBlockBytes)}
+	cost := machine.Cost{ReadBytes: min(in.maxBytes, int(in.last-in.first+1)*stage.UsualBlockBytes)}
 	in.reorgs = d.head.Reorgs()
 	d.loop.Do(machine.Chore, cost, func() { err = in.run(d.store, d.state) }, func() {
 		if err != nil && !errors.Is(err, statedb.ErrNotRetained) { // finality or a reorg has overtaken it

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -100,7 +100,7 @@ func (r *Repairer) LosePayload(lost storage.LostPayload) {
 
 // lookAhead checks the saved blocks after a lost one. Losses come in runs, and a
 // replay that met them one by one would wait a round trip and an fsync for each.
-func (r *Repairer) lookAhead(lost *blocktree.Node) {
+func (r *Repairer) lookAhead(lost *stage.Node) {
 	if r.lookingAhead || !r.tree.OnBest(lost) {
 		return
 	}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 )
 
@@ -35,14 +35,14 @@ func (c Config) Staleness(s view.Status, now time.Time) view.Staleness {
 // noteFinal follows the highest final block whose header the node has held. While a higher one's
 // is missing the older date stands, so withholding a header never makes finality look newer.
 func (m *Monitor) noteFinal() {
-	for _, n := range []*blocktree.Node{m.tree.Root(), m.tree.Get(m.finality.Top())} {
+	for _, n := range []*stage.Node{m.tree.Root(), m.tree.Get(m.finality.Top())} {
 		if n != nil && (m.final.Header == nil || n.Height > m.final.Header.Height) {
 			m.final = view.Sighting{Header: n.Header, At: m.seenAt(n)}
 		}
 	}
 }
 
-func (m *Monitor) seenAt(n *blocktree.Node) time.Time { return m.loop.Start.Add(n.Notes.Seen()) }
+func (m *Monitor) seenAt(n *stage.Node) time.Time { return m.loop.Start.Add(n.Notes.Seen()) }
 
 // misdated reports that the head has come lately, but that its date makes answers stale or soon will. Only then
 // can a proof help, so nodes whose chain has stopped ask for none. The lag with which any block comes is no wrong date.

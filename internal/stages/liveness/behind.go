@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 )
 
 // The figures of promise 3. A heavier chain is distant, and makes the node refuse
@@ -21,13 +21,13 @@ const (
 func isFar(tip *chain.Header, forkHeight, earliestMs uint64) bool {
 	blocks := tip.Height - min(tip.Height, forkHeight)
 	span := tip.TimeMs - min(tip.TimeMs, earliestMs)
-	return blocks > distantBlocks || (blocks > blocktree.TipBlocks && span > uint64(distantTime.Milliseconds()))
+	return blocks > distantBlocks || (blocks > stage.TipBlocks && span > uint64(distantTime.Milliseconds()))
 }
 
 // earliestMs dates the earlier of the two blocks that follow a fork, on a tip's chain and on the head's.
 // The fork stands in for one whose header has yet to come, so that withholding that gains nothing.
 // A tip that only lacks some headers above the best chain is taken to continue it.
-func (m *Monitor) earliestMs(tip *blocktree.Node, fork *chain.Header) uint64 {
+func (m *Monitor) earliestMs(tip *stage.Node, fork *chain.Header) uint64 {
 	if !tip.Attached() {
 		best := m.tree.Best()
 		if !m.tree.OnBest(m.head.Node()) || bottomOf(tip).Height <= best.Height+1 {
@@ -36,7 +36,7 @@ func (m *Monitor) earliestMs(tip *blocktree.Node, fork *chain.Header) uint64 {
 		tip = best
 	}
 	earliest := tip.TimeMs
-	for _, end := range []*blocktree.Node{tip, m.head.Node()} {
+	for _, end := range []*stage.Node{tip, m.head.Node()} {
 		if first := m.tree.Ancestor(end, fork.Height+1); first != nil {
 			earliest = min(earliest, first.TimeMs)
 		} else if end.Height > fork.Height { // it is folded
@@ -48,9 +48,9 @@ func (m *Monitor) earliestMs(tip *blocktree.Node, fork *chain.Header) uint64 {
 
 // latestFork is the last block that n's chain shares with the head's. If n is not
 // attached yet, it is the highest that they could turn out to share.
-func (m *Monitor) latestFork(n *blocktree.Node) *chain.Header {
+func (m *Monitor) latestFork(n *stage.Node) *chain.Header {
 	head := m.head.Node()
-	var fork *blocktree.Node
+	var fork *stage.Node
 	if n.Attached() {
 		fork = m.tree.Fork(head, n)
 	} else {
@@ -62,7 +62,7 @@ func (m *Monitor) latestFork(n *blocktree.Node) *chain.Header {
 }
 
 // bottomOf is the lowest header of a fragment, as far down as matters.
-func bottomOf(n *blocktree.Node) *blocktree.Node {
+func bottomOf(n *stage.Node) *stage.Node {
 	bottom := n
 	for bottom.Previous() != nil && n.Height-bottom.Height < distantBlocks {
 		bottom = bottom.Previous()
@@ -72,7 +72,7 @@ func bottomOf(n *blocktree.Node) *blocktree.Node {
 
 // distant reports whether a tip beats the head, and is far enough from it for
 // the node to refuse queries.
-func (m *Monitor) distant(tip *blocktree.Node) bool {
+func (m *Monitor) distant(tip *stage.Node) bool {
 	if !tip.Beats(m.head.Node().Header) {
 		return false
 	}
@@ -84,7 +84,7 @@ func (m *Monitor) distant(tip *blocktree.Node) bool {
 // window. They are only on disk, so when they were signed is not known.
 func (m *Monitor) bestIsDistant() bool {
 	best := m.tree.Best()
-	return m.distant(best) || m.finality.Runs()[0].Last > max(best.Height, m.head.Height()+blocktree.TipBlocks)
+	return m.distant(best) || m.finality.Runs()[0].Last > max(best.Height, m.head.Height()+stage.TipBlocks)
 }
 
 // unlinkedBlocks is how far above the head there is a certificate from which no
@@ -117,7 +117,7 @@ func (m *Monitor) certificateIsFolded() bool {
 }
 
 func (m *Monitor) isBehind() bool {
-	if m.inDoubt() || m.unlinkedBlocks() > blocktree.TipBlocks || m.finality.Top().Height > m.head.Height()+distantBlocks {
+	if m.inDoubt() || m.unlinkedBlocks() > stage.TipBlocks || m.finality.Top().Height > m.head.Height()+distantBlocks {
 		return true
 	}
 	top := m.headers.Heaviest()
@@ -129,11 +129,11 @@ func (m *Monitor) isBehind() bool {
 }
 
 // awaited reports whether a block is on a chain that is a cause for refusing.
-func (m *Monitor) awaited(n *blocktree.Node) bool {
+func (m *Monitor) awaited(n *stage.Node) bool {
 	if m.tree.OnBest(n) && (m.bestIsDistant() || m.inDoubt()) {
 		return true
 	}
-	return n.Height > m.head.Height()+distantBlocks || slices.ContainsFunc(m.tree.Tips(), func(tip *blocktree.Node) bool {
+	return n.Height > m.head.Height()+distantBlocks || slices.ContainsFunc(m.tree.Tips(), func(tip *stage.Node) bool {
 		return m.distant(tip) && m.tree.Ancestor(tip, n.Height) == n
 	})
 }

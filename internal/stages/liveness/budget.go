@@ -3,7 +3,7 @@ package liveness
 import (
 	"time"
 
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 )
 
 const (
@@ -31,10 +31,10 @@ type budget struct {
 	chargedTo, runsUntil time.Time
 	nextLook             time.Time // zero if none is due
 
-	lastBlock *blocktree.Node // whose data last filled it, while the node is behind
-	earned    time.Duration   // what that added
+	lastBlock *stage.Node   // whose data last filled it, while the node is behind
+	earned    time.Duration // what that added
 	// withheld is the first block that was missing when it last ran out.
-	withheld *blocktree.Node
+	withheld *stage.Node
 }
 
 // charge takes off the time for which the budget has run, and stops it.
@@ -78,7 +78,7 @@ func (m *Monitor) working() time.Duration { return m.loop.Underway().Longest(m.l
 
 // DataArrived notes a verified body or diff. It renews a refusal only if it belongs
 // to a chain that is the cause of one.
-func (m *Monitor) DataArrived(n *blocktree.Node) {
+func (m *Monitor) DataArrived(n *stage.Node) {
 	if !m.awaited(n) {
 		return
 	}
@@ -124,7 +124,7 @@ func (m *Monitor) keepBudget() {
 }
 
 // isApplied reports whether a block is on the head's chain, also if it is below the root.
-func (m *Monitor) isApplied(n *blocktree.Node) bool {
+func (m *Monitor) isApplied(n *stage.Node) bool {
 	if n.Height < m.tree.Root().Height {
 		return n.Notes.Final()
 	}

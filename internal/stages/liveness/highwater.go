@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
@@ -25,7 +25,7 @@ func (m *Monitor) Record(p *blockstore.Progress) {
 		if m.isLive { // so the head agrees with the finality that this commit saves
 			w.Final = max(w.Final, min(m.finality.Runs()[0].Last, m.tree.BestReady().Height))
 		}
-		for _, n := range []*blocktree.Node{m.tree.BestReady(), m.head.Applied(), m.head.Node()} {
+		for _, n := range []*stage.Node{m.tree.BestReady(), m.head.Applied(), m.head.Node()} {
 			if !n.Dead() {
 				candidates = append(candidates, n.Header)
 			}

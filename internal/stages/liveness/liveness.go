@@ -17,9 +17,6 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
-	"github.com/tessel-network/tessel/internal/stages/loop"
-	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -68,10 +65,10 @@ type Headers interface {
 type Monitor struct {
 	stage.Defaults
 	genesis  *chain.Genesis
-	loop     *loop.Loop
-	tree     *blocktree.Tree
-	head     *blocktree.Head
-	saver    *saver.Saver
+	loop     *stage.Loop
+	tree     *stage.Tree
+	head     *stage.Head
+	saver    *stage.Saver
 	finality Finality
 	headers  Headers
 	config   Config

@@ -3,7 +3,7 @@ package liveness
 import (
 	"fmt"
 
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/util/units"
 )
@@ -86,9 +86,9 @@ func (m *Monitor) behind(p *view.Picture) string {
 		why = "fetching a heavier chain"
 	case p.Doing.Spilling:
 		why = "applying a large window of blocks; the head moves when it is done"
-	case whole <= m.head.Height() && m.headers.CountMissing(top) > blocktree.TipBlocks:
+	case whole <= m.head.Height() && m.headers.CountMissing(top) > stage.TipBlocks:
 		why = "fetching headers; the blocks come next"
-	case whole+blocktree.TipBlocks >= top:
+	case whole+stage.TipBlocks >= top:
 		why = "applying the blocks that it has fetched"
 	}
 	switch {

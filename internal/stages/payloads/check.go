@@ -5,29 +5,29 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 const (
 	// maxCached bounds the blocks that are kept in memory to be applied next, so
 	// that the tip never waits for a write and a read.
-	maxCached = 2 * (blocktree.TipBlocks + 1)
+	maxCached = 2 * (stage.TipBlocks + 1)
 	// checkBytes is about a millisecond of checking: enough to be worth a job.
 	checkBytes = 1 << 20
 )
 
 // wholeBlock is a block whose payload is in memory.
 type wholeBlock struct {
-	node  *blocktree.Node
+	node  *stage.Node
 	block *chain.Block
 }
 
 // cacheOrCheck takes a block that has just arrived whole. One that is due soon stays
 // in memory. Any other is checked now, in parallel, so that replay need read
 // back only its diff.
-func (s *Stage) cacheOrCheck(n *blocktree.Node, b *chain.Block) {
-	if n.Height <= s.head.Applied().Height+blocktree.TipBlocks+1 {
+func (s *Stage) cacheOrCheck(n *stage.Node, b *chain.Block) {
+	if n.Height <= s.head.Applied().Height+stage.TipBlocks+1 {
 		if len(s.cached) == maxCached {
 			s.cached = slices.Delete(s.cached, 0, 1)
 		}
@@ -39,7 +39,7 @@ func (s *Stage) cacheOrCheck(n *blocktree.Node, b *chain.Block) {
 }
 
 // Cached returns a block if it is in memory, saved or not, and otherwise nil.
-func (s *Stage) Cached(n *blocktree.Node) *chain.Block {
+func (s *Stage) Cached(n *stage.Node) *chain.Block {
 	for _, c := range s.cached {
 		if c.node == n {
 			return c.block
@@ -88,4 +88,4 @@ func (s *Stage) startCheck(blocks []wholeBlock, bytes int) {
 }
 
 // Reject remembers that a block has broken a rule when it was applied.
-func (s *Stage) Reject(n *blocktree.Node, why error) { s.headers.Reject(n, why) }
+func (s *Stage) Reject(n *stage.Node, why error) { s.headers.Reject(n, why) }

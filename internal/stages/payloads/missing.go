@@ -7,8 +7,8 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
@@ -43,7 +43,7 @@ func (s *Stage) Missing() iter.Seq[Need] { return s.missing(nil) }
 // attached and beats the head.
 func (s *Stage) MissingOf(tip chain.Ref) iter.Seq[Need] { return s.missing(s.tree.Get(tip)) }
 
-func (s *Stage) missing(toward *blocktree.Node) iter.Seq[Need] {
+func (s *Stage) missing(toward *stage.Node) iter.Seq[Need] {
 	return func(yield func(Need) bool) {
 		if s.loop.Stopped() || !s.head.Rooted() || !s.head.Recovered() {
 			return
@@ -73,7 +73,7 @@ func (s *Stage) missing(toward *blocktree.Node) iter.Seq[Need] {
 }
 
 // branches lists the stretches of blocks that are wanted. Toward may be nil.
-func (s *Stage) branches(toward *blocktree.Node) (list []iter.Seq[*blocktree.Node]) {
+func (s *Stage) branches(toward *stage.Node) (list []iter.Seq[*stage.Node]) {
 	best := s.tree.Best()
 	if s.stall.stalled && toward != nil && toward.Attached() && !toward.Dead() && !toward.Ready() && toward.Beats(s.head.Node().Header) {
 		if s.tree.OnBest(toward) {
@@ -92,8 +92,8 @@ func (s *Stage) branches(toward *blocktree.Node) (list []iter.Seq[*blocktree.Nod
 // wantedTips lists the tips whose chains are wanted: the best, and its rivals
 // once it has stalled. Their order is then random: the fetcher backs off from a peer after
 // each refusal, so in a fixed order it would never get past a first chain that nobody has.
-func (s *Stage) wantedTips() []*blocktree.Node {
-	tips := []*blocktree.Node{s.tree.Best()}
+func (s *Stage) wantedTips() []*stage.Node {
+	tips := []*stage.Node{s.tree.Best()}
 	if !s.stall.stalled {
 		return tips
 	}
@@ -108,17 +108,17 @@ func (s *Stage) wantedTips() []*blocktree.Node {
 
 // toFetch yields, lowest first, the blocks that may lack parts: of the best
 // chain, or of a rival above its fork.
-func (s *Stage) toFetch(tip *blocktree.Node) iter.Seq[*blocktree.Node] {
+func (s *Stage) toFetch(tip *stage.Node) iter.Seq[*stage.Node] {
 	if best := s.tree.Best(); tip != best {
-		return func(yield func(*blocktree.Node) bool) {
+		return func(yield func(*stage.Node) bool) {
 			slices.Values(forkchoice.Path(s.tree.Fork(tip, best), tip))(yield)
 		}
 	}
 	return s.bestUpTo(tip)
 }
 
-func (s *Stage) bestUpTo(tip *blocktree.Node) iter.Seq[*blocktree.Node] {
-	return func(yield func(*blocktree.Node) bool) {
+func (s *Stage) bestUpTo(tip *stage.Node) iter.Seq[*stage.Node] {
+	return func(yield func(*stage.Node) bool) {
 		for n := s.tree.BestAfter(s.saver.Whole()); n != nil && n.Height <= tip.Height; n = s.tree.BestAfter(n) {
 			if !yield(n) {
 				return
@@ -128,7 +128,7 @@ func (s *Stage) bestUpTo(tip *blocktree.Node) iter.Seq[*blocktree.Node] {
 }
 
 // isRival reports whether a tip is not the best, but is worth fetching.
-func (s *Stage) isRival(tip *blocktree.Node) bool {
+func (s *Stage) isRival(tip *stage.Node) bool {
 	return tip.Attached() && !tip.Ready() && tip != s.tree.Best() && tip.Beats(s.head.Node().Header)
 }
 

@@ -12,14 +12,10 @@ import (
 	"fmt"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/headers"
 	"github.com/tessel-network/tessel/internal/stages/history"
-	"github.com/tessel-network/tessel/internal/stages/loop"
-	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/stage"
-	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
@@ -29,11 +25,11 @@ import (
 // that is saved or being saved is never listed as missing.
 type Stage struct {
 	stage.Defaults
-	loop     *loop.Loop
-	tree     *blocktree.Tree
-	head     *blocktree.Head
-	saver    *saver.Saver
-	window   *window.Window
+	loop     *stage.Loop
+	tree     *stage.Tree
+	head     *stage.Head
+	saver    *stage.Saver
+	window   *stage.Window
 	finality *finality.Tracker
 	repairer *history.Repairer
 	headers  *headers.Stage
@@ -69,7 +65,7 @@ func (s *Stage) Step() {
 // Kept is what an offer has added.
 type Kept struct {
 	Bytes int
-	Node  *blocktree.Node // nil for the repair of a block that is not above the root
+	Node  *stage.Node // nil for the repair of a block that is not above the root
 }
 
 // Offer takes the body or diff, or both, of a header whose signature the caller has
@@ -88,7 +84,7 @@ func (s *Stage) Offer(h *chain.Header, body *chain.Body, diff *chain.Diff) (_ Ke
 		s.headers.Offer(h)
 	}
 	put := s.wantedOf(h, body, diff)
-	atTip := h.Height <= s.head.Height()+blocktree.TipBlocks
+	atTip := h.Height <= s.head.Height()+stage.TipBlocks
 	if put.Parts == 0 || (s.saver.Full() && !atTip) {
 		return Kept{}, false, nil
 	}
@@ -104,7 +100,7 @@ func (s *Stage) Offer(h *chain.Header, body *chain.Body, diff *chain.Diff) (_ Ke
 	if n != nil {
 		s.arrived(n, put)
 	}
-	return Kept{saver.Size(put), n}, true, nil
+	return Kept{stage.Size(put), n}, true, nil
 }
 
 // wantedOf picks the offered parts that are needed.
@@ -124,7 +120,7 @@ func (s *Stage) wantedOf(h *chain.Header, body *chain.Body, diff *chain.Diff) bl
 
 // arrived notes the parts of a block in the tree that have just been queued to
 // be saved.
-func (s *Stage) arrived(n *blocktree.Node, put blockstore.Put) {
+func (s *Stage) arrived(n *stage.Node, put blockstore.Put) {
 	if put.Body != nil && len(put.Body.Bytes()) >= chain.BodyOverheadBytes {
 		declared := binary.BigEndian.Uint32(put.Body.Bytes()[len(chain.Hash{}):])
 		n.Notes.SetWrites(min(declared, n.DiffLen))

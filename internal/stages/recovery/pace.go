@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 )
 
 // A peer that drips old blocks looks just like an honest one behind a slow link. What tells them
@@ -60,9 +60,9 @@ type pace struct {
 	expired bool
 
 	began  time.Time
-	from   *blocktree.Node // the last whole block when the period or the sample began
-	blocks rate            // of the last period
-	heldUp bool            // by the node itself, in that period
+	from   *stage.Node // the last whole block when the period or the sample began
+	blocks rate        // of the last period
+	heldUp bool        // by the node itself, in that period
 
 	samples int  // that have changed nothing
 	outrun  bool // the last has shown that the node should skip
@@ -158,13 +158,13 @@ func (p *pace) backlogOutweighs(blocks uint64, sampledBytes float64) bool {
 	return float64(blocks)*p.meanBlockBytes() > max(float64(own), sampledBytes, leastBacklogBytes)
 }
 
-func (n *node) lastWhole() *blocktree.Node { return n.Tree.BestAt(n.Saver.WholeHeight()) }
+func (n *node) lastWhole() *stage.Node { return n.Tree.BestAt(n.Saver.WholeHeight()) }
 
 // meanBlockBytes is of the blocks that the node lacks, as far as their headers are in memory.
 func (n *node) meanBlockBytes() float64 {
 	from, to := n.lastWhole(), n.Tree.Best()
 	if from == nil || to.Height <= from.Height {
-		return blocktree.UsualBlockBytes
+		return stage.UsualBlockBytes
 	}
 	return float64(to.BytesSince(from)) / float64(to.Height-from.Height)
 }

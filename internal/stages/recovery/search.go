@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -195,7 +195,7 @@ func (s *search) resumeImport(imported statedb.Progress) (_ outcome, err error) 
 
 // planFrom is nil unless a long replay was under way at a height.
 func (s *search) planFrom(height uint64) *statedb.Plan {
-	if ceiling, last := s.progress.Ceiling, s.final().Last; ceiling > 0 && height >= ceiling && height+blocktree.TipBlocks < last {
+	if ceiling, last := s.progress.Ceiling, s.final().Last; ceiling > 0 && height >= ceiling && height+stage.TipBlocks < last {
 		return new(s.state.Plan(last))
 	}
 	return nil

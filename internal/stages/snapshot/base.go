@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 )
 
 // A fetched state becomes the base only once its block's payload has passed the rules, or the
@@ -42,7 +42,7 @@ func (s *Syncer) Height() uint64 {
 }
 
 // wouldBeNewBase is false below the base, which is never withdrawn. The node then replays its way back up there.
-func (s *Syncer) wouldBeNewBase(n *blocktree.Node) bool {
+func (s *Syncer) wouldBeNewBase(n *stage.Node) bool {
 	base := s.history.Base()
 	return s.movesBase() && base != n.Ref() && base.Height <= n.Height && !s.history.HasCheckedFromBase(n)
 }

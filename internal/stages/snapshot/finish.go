@@ -7,8 +7,8 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -194,10 +194,10 @@ type roll struct {
 	parent *chain.Header
 }
 
-func (s *Syncer) newRoll(lowest uint64, top *blocktree.Node) (*roll, machine.Cost) {
+func (s *Syncer) newRoll(lowest uint64, top *stage.Node) (*roll, machine.Cost) {
 	from := s.tree.BestAt(max(lowest, s.tree.Root().Height))
 	inTree, cost := s.applier.Blocks(forkchoice.Path(from, top))
-	cost.ReadBytes += int(from.Height-lowest) * blocktree.UsualBlockBytes
+	cost.ReadBytes += int(from.Height-lowest) * stage.UsualBlockBytes
 	return &roll{syncer: s, run: s.saver.FinalRun(), first: lowest + 1, last: from.Height, inTree: inTree}, cost
 }
 

@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/proof"
@@ -41,7 +41,7 @@ func (s *Syncer) wayFromSeed(last uint64) seedWay {
 	way := &seedWay{last: last}
 	s.way = way
 	var err error
-	s.loop.DoState(machine.Cost{ReadBytes: int(last-first+1) * blocktree.UsualBlockBytes}, func() {
+	s.loop.DoState(machine.Cost{ReadBytes: int(last-first+1) * stage.UsualBlockBytes}, func() {
 		err = storage.CheckFinalBlocks(s.loop.Context(), s.store, run, first, last)
 	}, func() {
 		if way.read, way.whole = true, err == nil; err != nil {

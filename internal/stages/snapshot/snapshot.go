@@ -19,14 +19,10 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/applier"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/history"
-	"github.com/tessel-network/tessel/internal/stages/loop"
-	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
-	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -56,13 +52,13 @@ type Config struct {
 // the head moves there only once the whole state's root has been checked.
 type Syncer struct {
 	stage.Defaults
-	loop     *loop.Loop
+	loop     *stage.Loop
 	store    storage.Store
 	state    storage.State
-	tree     *blocktree.Tree
-	head     *blocktree.Head
-	saver    *saver.Saver
-	window   *window.Window
+	tree     *stage.Tree
+	head     *stage.Head
+	saver    *stage.Saver
+	window   *stage.Window
 	finality *finality.Tracker
 	history  *history.History
 	view     *view.Writer
@@ -346,7 +342,7 @@ func (s *Syncer) noteFirstChunk() {
 
 // earlyChunk has come while the finality of its block was still on its way to disk.
 type earlyChunk struct {
-	saved saver.Barrier
+	saved stage.Barrier
 	check func()
 }
 

@@ -5,11 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
-	"github.com/tessel-network/tessel/internal/stages/loop"
-	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/view"
-	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
@@ -44,21 +40,21 @@ type Shared struct {
 	Rule    chain.Rule // the embedder's; may be nil
 	Store   storage.Store
 	State   storage.State
-	Loop    *loop.Loop
-	Tree    *blocktree.Tree
-	Head    *blocktree.Head
-	Saver   *saver.Saver
-	Window  *window.Window
+	Loop    *Loop
+	Tree    *Tree
+	Head    *Head
+	Saver   *Saver
+	Window  *Window
 	View    *view.Writer
 }
 
 // Open makes the parts below Loop, at block 0 and from a saved progress. Payloads of so many bytes may wait to be saved.
 // Of the View's configuration, it fills in what it has. A View that is set already stays.
-func (s *Shared) Open(saved blockstore.Progress, memoryBytes int, w window.Config, v view.Config) {
-	s.Tree = blocktree.New(s.Genesis.Origin().Header, w.PageHeights())
-	s.Head = blocktree.NewHead(s.Loop, s.Tree)
-	s.Saver = saver.New(s.Loop, s.Store, s.Tree, saved, memoryBytes)
-	s.Window = window.New(s.Loop, s.State, s.Tree, s.Head, s.Saver, w)
+func (s *Shared) Open(saved blockstore.Progress, memoryBytes int, w WindowConfig, v view.Config) {
+	s.Tree = NewTree(s.Genesis.Origin().Header, w.PageHeights())
+	s.Head = NewHead(s.Loop, s.Tree)
+	s.Saver = NewSaver(s.Loop, s.Store, s.Tree, saved, memoryBytes)
+	s.Window = NewWindow(s.Loop, s.State, s.Tree, s.Head, s.Saver, w)
 	v.Store, v.State, v.Genesis, v.First = s.Store, s.State, s.Genesis.Origin(), s.First()
 	v.Start, v.Now, v.Check = s.Loop.Start, s.Loop.Now, s.Check
 	if s.View == nil {

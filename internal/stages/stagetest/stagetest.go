@@ -14,18 +14,14 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/stages/applier"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/finality"
 	"github.com/tessel-network/tessel/internal/stages/headers"
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/liveness"
-	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/payloads"
-	"github.com/tessel-network/tessel/internal/stages/reader"
 	"github.com/tessel-network/tessel/internal/stages/snapshot"
 	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
-	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -89,7 +85,7 @@ func Certify(b *chain.Block) *chain.Certificate {
 
 // Config is what a test may vary.
 type Config struct {
-	Window   window.Config
+	Window   stage.WindowConfig
 	History  history.Config
 	Liveness liveness.Config
 	Applier  applier.Config
@@ -111,7 +107,7 @@ type Parts struct {
 	Liveness *liveness.Monitor
 	Applier  *applier.Applier
 	Snapshot *snapshot.Syncer
-	Reader   *reader.Reader
+	Reader   *payloads.Reader
 
 	t testing.TB
 }
@@ -129,7 +125,7 @@ func New(t testing.TB, c Config) *Parts {
 	p.must(err)
 	p.Genesis, p.Rule = network.Genesis, c.Rule
 
-	p.Loop = loop.New(p.Env, slog.New(slog.DiscardHandler), loop.Hooks{Work: p.save, Error: p.must, Failed: func() {}})
+	p.Loop = stage.NewLoop(p.Env, slog.New(slog.DiscardHandler), stage.Hooks{Work: p.save, Error: p.must, Failed: func() {}})
 	p.Open(blockstore.Progress{Final: []blockstore.Run{{Hash: genesis.Hash()}}}, 1<<20, c.Window, view.Config{Freshness: c.Liveness})
 	p.Head.ResumeAt(p.Tree.Root())
 	p.Head.MarkRecovered()
@@ -142,7 +138,7 @@ func New(t testing.TB, c Config) *Parts {
 	p.Liveness = liveness.New(s, p.Finality, p.Headers, c.Liveness)
 	p.Applier = applier.New(s, p.History, p.Payloads, p.Liveness, c.Applier)
 	p.Snapshot = snapshot.New(s, p.Finality, p.History, p.Applier, snapshot.Config{Genesis: genesis})
-	p.Reader = reader.New(p.Env, s, p.History, p.Payloads)
+	p.Reader = payloads.NewReader(p.Env, s, p.History, p.Payloads)
 	return p
 }
 
@@ -165,7 +161,7 @@ func (p *Parts) save() {
 }
 
 // Node finds a block in the tree, or returns nil.
-func (p *Parts) Node(b *chain.Block) *blocktree.Node { return p.Tree.Get(b.Header.Ref()) }
+func (p *Parts) Node(b *chain.Block) *stage.Node { return p.Tree.Get(b.Header.Ref()) }
 
 // Offer hands over whole blocks, and runs the jobs that follow.
 func (p *Parts) Offer(blocks ...*chain.Block) {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 )
@@ -43,7 +42,7 @@ type Status struct {
 	// DatedFinal is the highest final block whose header the node has held, and FinalAge its age.
 	DatedFinal Sighting
 	FinalAge   time.Duration
-	Underway   loop.Underway
+	Underway   Underway
 	// Certificate is the highest that is saved, or nil.
 	Certificate *chain.Certificate
 	// UnseenCertified is the lowest certified block of which the node lacks even the header, or zero.

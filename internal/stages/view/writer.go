@@ -13,7 +13,7 @@ import (
 type Picture struct {
 	Status
 	HasState bool            // at Head
-	Recent   []*chain.Header // see blocktree.Head.Recent
+	Recent   []*chain.Header // see stage.Head.Recent
 	Seen     []time.Duration // when each of those was first seen, after the start
 	Final    []blockstore.Run
 	Unlinked []blockstore.Run // the final runs above a gap

@@ -1,4 +1,4 @@
-package loop_test
+package stage_test
 
 import (
 	"errors"
@@ -9,16 +9,16 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 )
 
 // recorded makes a loop that notes what its hooks and its one listener hear, in order.
-func recorded() (*loop.Loop, *stagetest.Env, *[]string) {
+func recorded() (*stage.Loop, *stagetest.Env, *[]string) {
 	env, heard := stagetest.NewEnv(), new([]string)
 	note := func(what string) func() { return func() { *heard = append(*heard, what) } }
-	l := loop.New(env, slog.New(slog.DiscardHandler), loop.Hooks{Work: note("work"), Failed: note("failed")})
-	l.Listen(loop.Listener{Saved: func(*chain.Header) { note("saved")() }, Fatal: func(error) { note("fatal")() }})
+	l := stage.NewLoop(env, slog.New(slog.DiscardHandler), stage.Hooks{Work: note("work"), Failed: note("failed")})
+	l.Listen(stage.Listener{Saved: func(*chain.Header) { note("saved")() }, Fatal: func(error) { note("fatal")() }})
 	return l, env, heard
 }
 

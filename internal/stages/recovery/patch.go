@@ -1,8 +1,4 @@
-// Package patch has damaged parts of the state replaced from peers, while the node stays at its head and answers for
-// all other keys. The state checks what comes against hashes that it still has, so no peer is trusted.
-//
-// Damage that has no known hash, or that no peer supplies in time, is left to package recovery.
-package patch
+package recovery
 
 import (
 	"errors"
@@ -12,9 +8,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/applier"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/history"
-	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -22,9 +16,14 @@ import (
 	"github.com/tessel-network/tessel/proof"
 )
 
+// The patcher has damaged parts of the state replaced from peers, while the node stays at its head and answers for
+// all other keys. The state checks what comes against hashes that it still has, so no peer is trusted.
+//
+// Damage that has no known hash, or that no peer supplies in time, is left to Recovery.
+
 const (
-	// Patience is for how long peers may supply nothing new.
-	Patience = 10 * time.Second
+	// PatchPatience is for how long peers may supply nothing new.
+	PatchPatience = 10 * time.Second
 	// lonePatience is that of a node that hears nobody. One that has just started finds its former peers in less.
 	lonePatience = 4 * time.Second
 	// reviewInterval is how often what is still lost is read again, and a block that waits is tried again.
@@ -44,10 +43,10 @@ const (
 // Invariant: the applier is paused only while Covers holds, and then for at most reviewInterval and a job.
 type Patcher struct {
 	stage.Defaults
-	loop     *loop.Loop
+	loop     *stage.Loop
 	state    storage.State
-	tree     *blocktree.Tree
-	head     *blocktree.Head
+	tree     *stage.Tree
+	head     *stage.Head
 	applier  *applier.Applier
 	repairer *history.Repairer
 	enabled  bool
@@ -66,8 +65,8 @@ type episode struct {
 	suppliedAt time.Time             // or when parts were first wanted
 	met        map[proof.Prefix]bool // wants that have ended once; a part of a page that stays damaged may be wanted again
 	wants      []statedb.Want
-	parts      []statedb.Part  // for the next job
-	fork       *blocktree.Node // losingFork at the last job
+	parts      []statedb.Part // for the next job
+	fork       *stage.Node    // losingFork at the last job
 	taken      int
 	review     machine.Timer
 	reviewDue  bool
@@ -76,8 +75,8 @@ type episode struct {
 	givenUp    bool
 }
 
-// New makes the stage. Unless it is enabled, it covers nothing.
-func New(s *stage.Shared, h *history.History, a *applier.Applier, enabled bool) *Patcher {
+// NewPatcher makes the stage. Unless it is enabled, it covers nothing.
+func NewPatcher(s *stage.Shared, h *history.History, a *applier.Applier, enabled bool) *Patcher {
 	return &Patcher{loop: s.Loop, state: s.State, tree: s.Tree, head: s.Head, applier: a, repairer: h.Repairer(), enabled: enabled}
 }
 
@@ -160,7 +159,7 @@ func (p *Patcher) end(givenUp bool) {
 }
 
 // losingFork is where the best chain leaves the state's, or nil if it does not, or too far back.
-func (p *Patcher) losingFork() *blocktree.Node {
+func (p *Patcher) losingFork() *stage.Node {
 	at := p.head.Applied()
 	if fork := p.tree.Fork(at, p.tree.Best()); fork != nil && fork != at && at.BytesSince(fork) <= maxLosingBytes {
 		return fork
@@ -168,7 +167,7 @@ func (p *Patcher) losingFork() *blocktree.Node {
 	return nil
 }
 
-func (p *Patcher) run(fork *blocktree.Node) {
+func (p *Patcher) run(fork *stage.Node) {
 	e := &p.episode
 	supply, reviewed := statedb.Supply{Parts: e.parts, Again: e.reviewDue || fork != e.fork}, e.reviewDue
 	cost := machine.Cost{ReadBytes: (1 + len(e.parts)) * pageBytes}
@@ -237,7 +236,7 @@ func (p *Patcher) take(result statedb.Patched, reviewed bool, began time.Time) {
 			p.loop.Log.Info("the damaged parts of the state have been replaced from peers", "parts", e.taken, "took", now.Sub(e.began))
 		}
 		p.end(false)
-	case began.Sub(e.suppliedAt) >= Patience:
+	case began.Sub(e.suppliedAt) >= PatchPatience:
 		p.giveUp("no peer has supplied them")
 	case now.Sub(e.suppliedAt) >= lonePatience && !e.heard:
 		p.giveUp("the node hears no peer")

@@ -1,22 +1,20 @@
-// Package window decides how far ahead of the head the download may run: in headers,
-// which wait in memory, and in bytes of payload, which wait on disk. Both follow the
-// state's plan for replay, so that its next batch of blocks is there when it is wanted.
-//
-// One rule bounds the headers in memory, for any length of chain: the tree is folded until it has no more than Limit.
-package window
+package stage
 
 import (
 	"cmp"
 	"math"
 	"time"
 
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
-	"github.com/tessel-network/tessel/internal/stages/loop"
-	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/units"
 )
+
+// The window decides how far ahead of the head the download may run: in headers,
+// which wait in memory, and in bytes of payload, which wait on disk. Both follow the
+// state's plan for replay, so that its next batch of blocks is there when it is wanted.
+//
+// One rule bounds the headers in memory, for any length of chain: the tree is folded until it has no more than Limit.
 
 const (
 	// The download may run ahead of the head by replaysAhead times the diffs of one batch of
@@ -29,14 +27,14 @@ const (
 	stallBlocks = 1 << 16
 	// A header takes nodeBytes in the tree. It takes recentBytes in Head.Recent, which may outlast that.
 	nodeBytes, recentBytes = 520, 360
-	// Slack is how many headers are taken beyond Limit, while folding waits for the disk.
-	Slack = 4096
+	// WindowSlack is how many headers are taken beyond Limit, while folding waits for the disk.
+	WindowSlack = 4096
 	// pageHeights headers take under a millisecond to read back, and leave at most a byte each in memory once they are folded.
 	pageHeights = 512
 )
 
-// Config may fix the window's size. Zero chooses it from the state's.
-type Config struct {
+// WindowConfig may fix the window's size. Zero chooses it from the state's.
+type WindowConfig struct {
 	Bytes, Headers int
 	// Unfinal is how many headers there is room for besides those of the window.
 	Unfinal uint64
@@ -46,12 +44,12 @@ type Config struct {
 
 // Window holds the state's plan for replay, and the limits that follow from it.
 type Window struct {
-	loop   *loop.Loop
+	loop   *Loop
 	state  storage.State
-	tree   *blocktree.Tree
-	head   *blocktree.Head
-	saver  *saver.Saver
-	config Config
+	tree   *Tree
+	head   *Head
+	saver  *Saver
+	config WindowConfig
 	stall  uint64
 
 	plan       statedb.Plan
@@ -61,15 +59,15 @@ type Window struct {
 	covered    uint64
 }
 
-// New makes a window with no plan.
-func New(l *loop.Loop, st storage.State, tree *blocktree.Tree, head *blocktree.Head, sv *saver.Saver, config Config) *Window {
-	room, stall := cmp.Or(config.MemoryBytes, math.MaxInt)-Slack*nodeBytes, cmp.Or(config.Unfinal, stallBlocks)
+// NewWindow makes a window with no plan.
+func NewWindow(l *Loop, st storage.State, tree *Tree, head *Head, sv *Saver, config WindowConfig) *Window {
+	room, stall := cmp.Or(config.MemoryBytes, math.MaxInt)-WindowSlack*nodeBytes, cmp.Or(config.Unfinal, stallBlocks)
 	unfinal := min(room/(3*nodeBytes+recentBytes), maxUnfinal) // which leaves the window twice as many
-	usual := max(minHeaders, 2*replaysAhead*st.WindowBytes()/blocktree.UsualBlockBytes)
+	usual := max(minHeaders, 2*replaysAhead*st.WindowBytes()/UsualBlockBytes)
 	if config.MemoryBytes > 0 {
 		usual = min(usual, (room-unfinal*recentBytes)/nodeBytes-unfinal)
 	}
-	config.Headers = max(cmp.Or(config.Headers, usual), 4*blocktree.TipBlocks)
+	config.Headers = max(cmp.Or(config.Headers, usual), 4*TipBlocks)
 	config.Unfinal = cmp.Or(config.Unfinal, uint64(unfinal))
 	return &Window{loop: l, state: st, tree: tree, head: head, saver: sv, config: config, stall: stall}
 }
@@ -97,7 +95,7 @@ func (w *Window) SpillTime(height uint64) time.Duration {
 // Resume takes up the plan of a state that recovery has found at the saved ceiling, and otherwise nil.
 func (w *Window) Resume(plan *statedb.Plan) {
 	w.resuming = plan != nil
-	w.SetPlan(*cmp.Or(plan, new(statedb.Plan)), blocktree.UsualBlockBytes)
+	w.SetPlan(*cmp.Or(plan, new(statedb.Plan)), UsualBlockBytes)
 }
 
 // Resuming reports that the node is starting amid a long replay. Its head has not fallen, so the start need replay nothing.
@@ -125,7 +123,7 @@ func (w *Window) Crowd() int {
 }
 
 // PageHeights is the size of the tree's pages. It is smaller than usual only for a tiny window.
-func (c Config) PageHeights() uint64 {
+func (c WindowConfig) PageHeights() uint64 {
 	return uint64(min(max(cmp.Or(c.Headers, minHeaders)/2, 4), pageHeights))
 }
 
@@ -158,7 +156,7 @@ func (w *Window) Cover(height uint64) { w.covered = height }
 
 // Contains reports whether a block is near enough to be asked for, given the result
 // of Bytes. Those that the head cannot move without always are.
-func (w *Window) Contains(n *blocktree.Node, bytes int64) bool {
+func (w *Window) Contains(n *Node, bytes int64) bool {
 	head := w.head.Node()
 	return n.BytesSince(head) <= bytes || !n.Previous().Beats(head.Header) || n.Height <= w.covered
 }

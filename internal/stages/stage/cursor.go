@@ -1,7 +1,6 @@
-package saver
+package stage
 
 import (
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
@@ -9,12 +8,12 @@ import (
 // the best chain up to which that part is saved throughout.
 type cursor struct {
 	part blockstore.Parts
-	at   *blocktree.Node // nil is the root
+	at   *Node // nil is the root
 }
 
 // unwind takes the cursor back to the best chain. The branch that it leaves stays
 // saved, so nothing is fetched again if the reorg flips back.
-func (c *cursor) unwind(tree *blocktree.Tree) {
+func (c *cursor) unwind(tree *Tree) {
 	for c.at != nil && !tree.OnBest(c.at) {
 		c.at = c.at.Previous()
 	}
@@ -24,7 +23,7 @@ func (c *cursor) unwind(tree *blocktree.Tree) {
 }
 
 // advance brings the cursor up to date, and returns its block.
-func (c *cursor) advance(tree *blocktree.Tree) *blocktree.Node {
+func (c *cursor) advance(tree *Tree) *Node {
 	c.unwind(tree)
 	for {
 		next := tree.BestAfter(c.at)
@@ -36,16 +35,16 @@ func (c *cursor) advance(tree *blocktree.Tree) *blocktree.Node {
 }
 
 // Headers is the block of the best chain up to which all headers are saved.
-func (s *Saver) Headers() *blocktree.Node { return s.headers.advance(s.tree) }
+func (s *Saver) Headers() *Node { return s.headers.advance(s.tree) }
 
 // Bodies is the same for bodies.
-func (s *Saver) Bodies() *blocktree.Node { return s.bodies.advance(s.tree) }
+func (s *Saver) Bodies() *Node { return s.bodies.advance(s.tree) }
 
 // Diffs is the same for diffs.
-func (s *Saver) Diffs() *blocktree.Node { return s.diffs.advance(s.tree) }
+func (s *Saver) Diffs() *Node { return s.diffs.advance(s.tree) }
 
 // Whole is the same for whole blocks.
-func (s *Saver) Whole() *blocktree.Node {
+func (s *Saver) Whole() *Node {
 	bodies, diffs := s.Bodies(), s.Diffs()
 	if bodies.Height < diffs.Height {
 		return bodies
@@ -67,7 +66,7 @@ func (s *Saver) WholeInMemory() uint64 {
 
 // Lose notes that a block's body or diff is no longer on disk, and reports whether it
 // had been saved. Even an applied block is needed again after a reorg or a rebuild.
-func (s *Saver) Lose(n *blocktree.Node, parts blockstore.Parts) bool {
+func (s *Saver) Lose(n *Node, parts blockstore.Parts) bool {
 	s.bodies.at, s.diffs.at = nil, nil
 	return n.Notes.Lose(parts)
 }
@@ -83,7 +82,7 @@ func (s *Saver) FindDetachedHeaders() {
 	if s.tree.Best().Height > final.Last {
 		return
 	}
-	var best *blocktree.Node
+	var best *Node
 	for _, tip := range s.tree.Tips() {
 		n, top := tip, tip.Height
 		for ; n != nil && n.Height > final.Last+1; n = n.Previous() {

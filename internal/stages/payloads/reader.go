@@ -1,6 +1,4 @@
-// Package reader reads saved data for peers: what the node holds, and its headers,
-// payloads and chunks of state. It owns no state. Damage that it finds goes to repair.
-package reader
+package payloads
 
 import (
 	"errors"
@@ -8,14 +6,9 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/history"
-	"github.com/tessel-network/tessel/internal/stages/loop"
-	"github.com/tessel-network/tessel/internal/stages/payloads"
-	"github.com/tessel-network/tessel/internal/stages/saver"
 	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
-	"github.com/tessel-network/tessel/internal/stages/window"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
@@ -23,23 +16,26 @@ import (
 	"github.com/tessel-network/tessel/wire"
 )
 
+// The reader reads saved data for peers: what the node holds, and its headers,
+// payloads and chunks of state. It owns no state. Damage that it finds goes to repair.
+
 // Reader answers from the stages' memory and disk. Every done is called in a later turn.
 type Reader struct {
 	env      machine.Env
-	loop     *loop.Loop
+	loop     *stage.Loop
 	store    storage.Store
 	state    storage.State
-	tree     *blocktree.Tree
-	head     *blocktree.Head
-	saver    *saver.Saver
-	window   *window.Window
+	tree     *stage.Tree
+	head     *stage.Head
+	saver    *stage.Saver
+	window   *stage.Window
 	history  *history.History
-	payloads *payloads.Stage
+	payloads *Stage
 	view     *view.Writer
 }
 
-// New makes a reader.
-func New(env machine.Env, s *stage.Shared, h *history.History, p *payloads.Stage) *Reader {
+// NewReader makes a reader.
+func NewReader(env machine.Env, s *stage.Shared, h *history.History, p *Stage) *Reader {
 	return &Reader{env, s.Loop, s.Store, s.State, s.Tree, s.Head, s.Saver, s.Window, h, p, s.View}
 }
 
@@ -110,7 +106,7 @@ func (r *Reader) takeDamage(err error) {
 }
 
 // tipOr is the node that a peer has named, or else the best.
-func (r *Reader) tipOr(tip chain.Ref) *blocktree.Node {
+func (r *Reader) tipOr(tip chain.Ref) *stage.Node {
 	if n := r.tree.Get(tip); n != nil {
 		return n
 	}
@@ -184,12 +180,12 @@ func (r *Reader) ReadHeaders(tip chain.Ref, first uint64, count int, done func([
 // held or that would take them past maxBytes. The first want is exempt from that bound.
 func (r *Reader) ReadPayloads(wants []wire.Want, maxBytes int, done func([]*chain.Body, []*chain.Diff)) {
 	var cached []*chain.Block
-	var saved []*blocktree.Node
+	var saved []*stage.Node
 	cost := 0
 	for i, w := range wants {
 		n := r.tree.Get(w.Block)
 		if n == nil {
-			cost += blocktree.UsualBlockBytes
+			cost += stage.UsualBlockBytes
 		} else if b := r.payloads.Cached(n); b != nil {
 			cached = append(cached, b)
 		} else if n.Notes.Saved().Has(partsOf(w)) {
@@ -214,8 +210,8 @@ func (r *Reader) ReadPayloads(wants []wire.Want, maxBytes int, done func([]*chai
 
 // isLoss reports whether a payload that a read has not found was on disk when that began, and should
 // still be. Commits go on beside the read, so what the stages know at its end does not show that.
-func (r *Reader) isLoss(h *chain.Header, saved []*blocktree.Node, before *view.Picture, parts blockstore.Parts) bool {
-	inTree := slices.ContainsFunc(saved, func(n *blocktree.Node) bool { return n.Ref() == h.Ref() && !n.Dead() })
+func (r *Reader) isLoss(h *chain.Header, saved []*stage.Node, before *view.Picture, parts blockstore.Parts) bool {
+	inTree := slices.ContainsFunc(saved, func(n *stage.Node) bool { return n.Ref() == h.Ref() && !n.Dead() })
 	applied := parts.Has(blockstore.Final) && h.Height <= before.Finalized.Height
 	folded := parts.Has(blockstore.Whole) && r.view.Latest().TopFinal.Height < h.Height && r.tree.Folded(h.Height)
 	return (inTree || applied || folded) && !before.Gaps.Has(h.Height)

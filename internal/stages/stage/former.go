@@ -1,10 +1,9 @@
-package blocktree
+package stage
 
 import (
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
@@ -110,12 +109,12 @@ func (h *Head) EndRebuild(final uint64) {
 	}
 }
 
-func unlisted(head *chain.Header) loop.HeadChange {
-	return loop.HeadChange{Head: head, Added: []*chain.Header{head}, Unlisted: true}
+func unlisted(head *chain.Header) HeadChange {
+	return HeadChange{Head: head, Added: []*chain.Header{head}, Unlisted: true}
 }
 
 // changeTo is the move to a chain, which is given from its root up.
-func (f *formerChain) changeTo(recent []*chain.Header) loop.HeadChange {
+func (f *formerChain) changeTo(recent []*chain.Header) HeadChange {
 	has := func(h *chain.Header) bool {
 		return slices.ContainsFunc(recent, func(r *chain.Header) bool { return r.Hash() == h.Hash() })
 	}
@@ -133,7 +132,7 @@ func (f *formerChain) changeTo(recent []*chain.Header) loop.HeadChange {
 		return unlisted(recent[len(recent)-1]) // nothing shows that the root descends from it
 	}
 	above := max(f.headers[kept-1].Height+1, root) - root
-	return loop.HeadChange{
+	return HeadChange{
 		Head:    recent[len(recent)-1],
 		Removed: slices.Clip(f.headers[kept:]),
 		Added:   slices.Clip(recent[min(above, uint64(len(recent))):]),

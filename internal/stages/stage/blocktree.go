@@ -1,7 +1,4 @@
-// Package blocktree is what the stages know, in memory, about the newest
-// blocks: the tree of their headers, how far each has come (Notes), and
-// which of them is the head (Head).
-package blocktree
+package stage
 
 import (
 	"time"
@@ -10,6 +7,10 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
+
+// This file is what the stages know, in memory, about the newest
+// blocks: the tree of their headers, how far each has come (Notes), and
+// which of them is the head (Head).
 
 const (
 	// TipBlocks is the most that a node may be behind and still be at the tip.
@@ -25,8 +26,8 @@ type (
 	Node = forkchoice.Node[Notes]
 )
 
-// New makes a tree of block 0 alone, which is folded in pages of so many heights.
-func New(genesis *chain.Header, pageHeights uint64) *Tree {
+// NewTree makes a tree of block 0 alone, which is folded in pages of so many heights.
+func NewTree(genesis *chain.Header, pageHeights uint64) *Tree {
 	return forkchoice.New[Notes](genesis, pageHeights)
 }
 

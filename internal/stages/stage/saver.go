@@ -1,13 +1,4 @@
-// Package saver is how a block is saved.
-//
-// Put queues parts of a block. Whatever is queued during one commit goes into the next,
-// so many arrivals share one fsync. The stages' progress is written in the same commit
-// as the headers that it names. A part counts as saved, and listeners hear of it, only
-// once that commit has returned.
-//
-// cursor.go follows how far each stage is saved, barrier.go lets a stage wait until what
-// it knows is saved, and compact.go lets the store drop what is no longer kept.
-package saver
+package stage
 
 import (
 	"fmt"
@@ -16,11 +7,19 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
-	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
+
+// The saver is how a block is saved.
+//
+// Put queues parts of a block. Whatever is queued during one commit goes into the next,
+// so many arrivals share one fsync. The stages' progress is written in the same commit
+// as the headers that it names. A part counts as saved, and listeners hear of it, only
+// once that commit has returned.
+//
+// cursor.go follows how far each stage is saved, barrier.go lets a stage wait until what
+// it knows is saved, and compact.go lets the store drop what is no longer kept.
 
 const (
 	// lingerTime is how long a lone header or certificate waits to share the
@@ -41,9 +40,9 @@ const (
 // Invariants: at most one commit is under way. Durable, and the Saved parts in the
 // blocks' notes, grow only when a commit has succeeded.
 type Saver struct {
-	loop        *loop.Loop
+	loop        *Loop
 	store       storage.Store
-	tree        *blocktree.Tree
+	tree        *Tree
 	memoryBytes int
 
 	next   batch
@@ -57,7 +56,7 @@ type Saver struct {
 	spare          func([]chain.Ref) []chain.Ref // see Spare
 	spared         []chain.Ref
 	durable        blockstore.Progress
-	counters       Counters
+	counters       SaverCounters
 
 	headers, bodies, diffs cursor
 	detachedHeight         uint64
@@ -67,7 +66,7 @@ type Saver struct {
 // batch is what one commit writes.
 type batch struct {
 	blockstore.Batch
-	nodes      []*blocktree.Node // of each Put; nil for a block that is not in the tree
+	nodes      []*Node // of each Put; nil for a block that is not in the tree
 	bytes      int
 	oldBytes   int // of headers that are neither the newest nor saved again with a mark, and so were asked for
 	progressed bool
@@ -87,11 +86,11 @@ func (b *batch) trickle() bool {
 	return b.oldBytes <= maxTrickleBytes && !slices.ContainsFunc(b.Puts, hasPayload)
 }
 
-// Counters count since the start.
-type Counters struct{ Headers, PayloadBytes, Commits uint64 }
+// SaverCounters count since the start.
+type SaverCounters struct{ Headers, PayloadBytes, Commits uint64 }
 
-// New starts from the progress that is on disk. Downloads pause while memoryBytes wait to be saved.
-func New(l *loop.Loop, store storage.Store, tree *blocktree.Tree, durable blockstore.Progress, memoryBytes int) *Saver {
+// NewSaver starts from the progress that is on disk. Downloads pause while memoryBytes wait to be saved.
+func NewSaver(l *Loop, store storage.Store, tree *Tree, durable blockstore.Progress, memoryBytes int) *Saver {
 	return &Saver{
 		loop: l, store: store, tree: tree, memoryBytes: memoryBytes, durable: durable,
 		headers: cursor{part: blockstore.Header},
@@ -115,7 +114,7 @@ func Size(p blockstore.Put) (bytes int) {
 }
 
 // Put queues parts of a block. The node is nil for a block that is not in the tree.
-func (s *Saver) Put(n *blocktree.Node, p blockstore.Put) {
+func (s *Saver) Put(n *Node, p blockstore.Put) {
 	s.next.Puts = append(s.next.Puts, p)
 	s.next.nodes = append(s.next.nodes, n)
 	s.next.bytes += Size(p)
@@ -274,7 +273,7 @@ func (s *Saver) committed(b *batch) {
 	s.durable = *b.Progress
 }
 
-func (s *Saver) saved(n *blocktree.Node, p blockstore.Put) {
+func (s *Saver) saved(n *Node, p blockstore.Put) {
 	if p.Parts.Has(blockstore.Header) {
 		s.counters.Headers++
 	} else {
@@ -306,7 +305,7 @@ func (s *Saver) Latest() blockstore.Progress {
 func (s *Saver) FinalRun() blockstore.Run { return s.durable.Final[0] }
 
 // Counters reports what has been saved since the start.
-func (s *Saver) Counters() Counters { return s.counters }
+func (s *Saver) Counters() SaverCounters { return s.counters }
 
 // Committing reports whether a commit is under way.
 func (s *Saver) Committing() bool { return s.committing != nil }

@@ -1,4 +1,4 @@
-package blocktree
+package stage
 
 import (
 	"math"
@@ -7,7 +7,6 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
-	"github.com/tessel-network/tessel/internal/stages/loop"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
@@ -30,7 +29,7 @@ const (
 //   - recent is consecutive headers that end in the head. Readers share it, so it is never
 //     overwritten in place.
 type Head struct {
-	loop *loop.Loop
+	loop *Loop
 	tree *Tree
 
 	applied   *Node
@@ -46,7 +45,7 @@ type Head struct {
 }
 
 // NewHead starts at the tree's root, with no state.
-func NewHead(l *loop.Loop, tree *Tree) *Head {
+func NewHead(l *Loop, tree *Tree) *Head {
 	h := &Head{loop: l, tree: tree}
 	h.Reroot(tree.Root().Header)
 	return h
@@ -149,7 +148,7 @@ func (h *Head) Follow() bool {
 	keep := len(h.recent) - int(from.Height-fork.Height)
 	change := unlisted(h.head.Header)
 	if keep > 0 {
-		change = loop.HeadChange{Head: h.head.Header}
+		change = HeadChange{Head: h.head.Header}
 	}
 	if fork != from {
 		h.reorgs++
@@ -190,7 +189,7 @@ func (h *Head) listRecent() {
 	}
 }
 
-func (h *Head) notify(change loop.HeadChange) {
+func (h *Head) notify(change HeadChange) {
 	if h.former == nil {
 		h.loop.NotifyHead(change)
 	}
@@ -241,7 +240,7 @@ func (h *Head) ResumeAt(at *Node) {
 	h.listRecent()
 	h.phase = hasState
 	if h.recovered && at.Height > 0 { // the node has started without a state, and shown block 0 as its head
-		h.notify(loop.HeadChange{Head: at.Header, Added: []*chain.Header{at.Header}})
+		h.notify(HeadChange{Head: at.Header, Added: []*chain.Header{at.Header}})
 	}
 }
 
@@ -259,7 +258,7 @@ func (h *Head) PassOver(final *Node) {
 func (h *Head) FinishImport(base *chain.Header) {
 	h.Reroot(base)
 	h.phase = hasState
-	h.notify(loop.HeadChange{Head: base, Added: []*chain.Header{base}})
+	h.notify(HeadChange{Head: base, Added: []*chain.Header{base}})
 }
 
 // Unroot notes that the state's place is unknown, until recovery finds it or a snapshot begins.

@@ -1,4 +1,4 @@
-package saver_test
+package stage_test
 
 import (
 	"errors"
@@ -7,8 +7,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/loop"
-	"github.com/tessel-network/tessel/internal/stages/saver"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/storage"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
@@ -73,7 +72,7 @@ func TestTheTimeThatABlockWaitedForAnEarlierCommitCountsAsUnsaved(t *testing.T) 
 	p.Offer(blocks[1])
 	p.Pass(2 * time.Second)
 	p.Stuck[machine.Save] = false
-	p.Loop.Listen(loop.Listener{Saved: func(*chain.Header) { p.Stuck[machine.Save] = true }})
+	p.Loop.Listen(stage.Listener{Saved: func(*chain.Header) { p.Stuck[machine.Save] = true }})
 	p.Pass(0)
 	if saved := p.Saver.Diffs().Height; saved != 1 || !p.Saver.Busy() {
 		t.Fatalf("block %d is saved, and busy is %v", saved, p.Saver.Busy())
@@ -83,7 +82,7 @@ func TestTheTimeThatABlockWaitedForAnEarlierCommitCountsAsUnsaved(t *testing.T) 
 func TestOneBlockInACommitDoesNotPauseDownloadsHoweverLittleTheMemory(t *testing.T) {
 	p, blocks := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 2)
 	p.Stuck[machine.Save] = true
-	s := saver.New(p.Loop, p.Store, p.Tree, blockstore.Progress{}, 1)
+	s := stage.NewSaver(p.Loop, p.Store, p.Tree, blockstore.Progress{}, 1)
 	s.Put(nil, blockstore.Put{Header: blocks[0].Header, Parts: blockstore.Header})
 	s.Commit(blockstore.Progress{}, func() {})
 	before := s.Busy()
@@ -151,7 +150,7 @@ func TestMarksAloneGiveTheStoreItsUpkeep(t *testing.T) {
 func TestHeadersThatKeepASlowDiskAtWorkDoNotPauseDownloadsForGood(t *testing.T) {
 	p, headers := stagetest.New(t, stagetest.Config{}), stagetest.Grow(stagetest.Genesis, 2).Headers()
 	p.Stuck[machine.Save] = true
-	s := saver.New(p.Loop, p.Store, p.Tree, p.Saver.Durable(), 1<<20)
+	s := stage.NewSaver(p.Loop, p.Store, p.Tree, p.Saver.Durable(), 1<<20)
 	s.Put(nil, blockstore.Put{Header: headers[0], Parts: blockstore.Header})
 	s.Commit(p.Saver.Durable(), func() {
 		p.Stuck[machine.Save] = true
@@ -178,7 +177,7 @@ func (r refusingCommits) Commit(*blockstore.Batch) error { return r.err }
 
 func TestACommitThatFailsDuringAStopIsReported(t *testing.T) {
 	p, failure := stagetest.New(t, stagetest.Config{}), errors.New("the fsync failed")
-	s := saver.New(p.Loop, refusingCommits{p.Store, failure}, p.Tree, p.Saver.Durable(), 1<<20)
+	s := stage.NewSaver(p.Loop, refusingCommits{p.Store, failure}, p.Tree, p.Saver.Durable(), 1<<20)
 	s.SaveProgress()
 	s.Commit(p.Saver.Durable(), func() {})
 	p.Loop.Stop()
@@ -202,7 +201,7 @@ func TestOnlyFetchedHeadersKeepDownloadsPausedFromOneSlowCommitToTheNext(t *test
 		p.Saver.Hurry() // as a certificate does
 		p.Pass(2 * time.Second)
 		p.Stuck[machine.Save] = false
-		p.Loop.Listen(loop.Listener{Saved: func(*chain.Header) { p.Stuck[machine.Save] = true }})
+		p.Loop.Listen(stage.Listener{Saved: func(*chain.Header) { p.Stuck[machine.Save] = true }})
 		if p.Pass(0); !p.Saver.Committing() || p.Saver.Busy() != fetched {
 			t.Errorf("fetched: %v; committing: %v; busy: %v", fetched, p.Saver.Committing(), p.Saver.Busy())
 		}

@@ -1,9 +1,4 @@
-// Package loop is the event loop that all stages share.
-//
-// An event changes some facts. The loop then calls Hooks.Work, which starts whatever
-// those facts now allow, and only after that tells the listeners. So no stage calls a
-// later one to say that there is work, and no listener sees a change that is half made.
-package loop
+package stage
 
 import (
 	"context"
@@ -14,6 +9,12 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 )
+
+// This file is the event loop that all stages share.
+//
+// An event changes some facts. The loop then calls Hooks.Work, which starts whatever
+// those facts now allow, and only after that tells the listeners. So no stage calls a
+// later one to say that there is work, and no listener sees a change that is half made.
 
 // Hooks are how the loop reaches the stages as a whole.
 type Hooks struct {
@@ -47,8 +48,8 @@ type Loop struct {
 	scheduled bool             // a timer will deliver them
 }
 
-// New makes a loop on an Env.
-func New(env machine.Env, log *slog.Logger, hooks Hooks) *Loop {
+// NewLoop makes a loop on an Env.
+func NewLoop(env machine.Env, log *slog.Logger, hooks Hooks) *Loop {
 	ctx, stop := context.WithCancel(context.Background())
 	return &Loop{Log: log, Start: env.Now(), env: env, hooks: hooks, ctx: ctx, stop: stop}
 }

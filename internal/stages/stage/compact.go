@@ -1,4 +1,4 @@
-package saver
+package stage
 
 import (
 	"fmt"

@@ -1,4 +1,4 @@
-package saver
+package stage
 
 // Barrier stands for all that was queued to be saved at some moment. A stage takes one
 // before it reports, or acts on, something that a power cut could still take back.

@@ -1,16 +1,16 @@
-package window_test
+package stage_test
 
 import (
 	"testing"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
-	"github.com/tessel-network/tessel/internal/stages/window"
 )
 
 func TestTheDownloadStopsAtTheWindowUntilTheHeadMoves(t *testing.T) {
 	blocks := stagetest.Grow(stagetest.Genesis, 9)
-	p := stagetest.New(t, stagetest.Config{Window: window.Config{Bytes: 4 * blocks.Tip().PayloadBytes()}})
+	p := stagetest.New(t, stagetest.Config{Window: stage.WindowConfig{Bytes: 4 * blocks.Tip().PayloadBytes()}})
 	p.Headers.Offer(blocks.Headers()...)
 	p.Offer(blocks[:3]...)
 	if p.Window.Exhausted() {

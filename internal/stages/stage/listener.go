@@ -1,4 +1,4 @@
-package loop
+package stage
 
 import "github.com/tessel-network/tessel/chain"
 

@@ -1,21 +1,20 @@
-package blocktree_test
+package stage_test
 
 import (
 	"slices"
 	"testing"
 
 	"github.com/tessel-network/tessel/internal/machine"
-	"github.com/tessel-network/tessel/internal/stages/blocktree"
 	"github.com/tessel-network/tessel/internal/stages/forkchoice"
-	"github.com/tessel-network/tessel/internal/stages/loop"
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // heard collects the moves of the head.
-func heard(p *stagetest.Parts) *[]loop.HeadChange {
-	changes := new([]loop.HeadChange)
-	p.Loop.Listen(loop.Listener{Head: func(c loop.HeadChange) { *changes = append(*changes, c) }})
+func heard(p *stagetest.Parts) *[]stage.HeadChange {
+	changes := new([]stage.HeadChange)
+	p.Loop.Listen(stage.Listener{Head: func(c stage.HeadChange) { *changes = append(*changes, c) }})
 	return changes
 }
 
@@ -68,7 +67,7 @@ func TestListenersHearNothingOfARebuildButOneMoveAtItsEnd(t *testing.T) {
 }
 
 func TestAPartThatIsDiscardedWhileItIsBeingSavedDoesNotCountAsSaved(t *testing.T) {
-	var notes blocktree.Notes
+	var notes stage.Notes
 	notes.Hold(blockstore.Whole)
 	notes.Discard()
 	notes.MarkSaved(blockstore.Whole)
@@ -121,7 +120,7 @@ func TestAReorgIsNotListedWithOnlySomeOfTheBlocksThatItAdds(t *testing.T) {
 		p.Offer(rival...)
 		tip := p.Tree.Get(rival.Tip().Ref())
 		p.Head.SetApplied(tip)
-		p.Tree.Fold(600, forkchoice.Folding[blocktree.Notes]{Best: tip.Header, Keep: func(*blocktree.Node) bool { return false }})
+		p.Tree.Fold(600, forkchoice.Folding[stage.Notes]{Best: tip.Header, Keep: func(*stage.Node) bool { return false }})
 		p.Head.Follow()
 		p.Offer()
 		if len(*changes) != 1 || (!(*changes)[0].Unlisted && len((*changes)[0].Added) != len(rival)) {
