@@ -97,3 +97,16 @@ func TestTheJournalAndTheExpectedFailuresNameTheSameOpenBugs(t *testing.T) {
 		t.Errorf("the expected failures name %v, but the journal's pages have %v as open", set(marked), set(open))
 	}
 }
+
+func TestTheJournalsIndexListsEveryPage(t *testing.T) {
+	index, err := os.ReadFile("journal/README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	pages, _ := filepath.Glob("journal/*.md") // a valid pattern
+	for _, page := range pages {
+		if name := filepath.Base(page); name != "README.md" && !strings.Contains(string(index), "("+name+")") {
+			t.Errorf("journal/README.md lacks %s", name)
+		}
+	}
+}

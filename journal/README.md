@@ -24,7 +24,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [signing-rules.md](signing-rules.md) | Why each block outweighs, how finality is settled in the journal, what an operator may overrule, and how a group takes up new kinds of entry |
 | [slow-leaders.md](slow-leaders.md) | Why a busy leader's commits queued, and the one rule by which the lead passes to a better member |
 | [standbys-release.md](standbys-release.md) | Why a standby of three publishes a block before its far leader can, and why that is safe |
-| [nearest-leader.md](nearest-leader.md) | How the lead first returned to a near member; slow-leaders.md has replaced that rule |
+| [nearest-leader.md](nearest-leader.md) | How the lead first returned to a near member. **Replaced** by [slow-leaders](slow-leaders.md) |
 | [one-signer.md](one-signer.md) | A lone signer as a group of one, and what still sets it apart |
 | [recorded-keys.md](recorded-keys.md) | How a group agrees on its keys with no round trip in a commit |
 | [replicated-journal.md](replicated-journal.md) | Raft among the signers: the transport, snapshots of 40 bytes, old disks, and what failover costs |
@@ -37,20 +37,20 @@ One file for each key decision: the problem, the options with their numbers, the
 | [datagram.md](datagram.md) | One datagram transport: who shares out a downlink, how links are measured, and how history stays fair |
 | [reordering.md](reordering.md) | Why real machines were slower than the simulator: reordered datagrams were taken for lost |
 | [host.md](host.md) | The libp2p host against our own connections; DCUtR and AutoNAT against our own; `x/net` against the raw socket |
-| [transport.md](transport.md) | The first layer, without a libp2p host; QUIC or TCP; paths that lose packets |
-| **The first relay and its transports**, which those replaced | |
-| [relay-design.md](relay-design.md) | Why a block spreads as coded stripes along standing subscriptions |
-| [relay-tuning.md](relay-tuning.md) | What the relay's constants decide, and what they do not |
-| [relay-uplink.md](relay-uplink.md) | How a node learns how much it can send |
-| [relay-downlink.md](relay-downlink.md) | How twenty parents avoid overrunning one thin link |
-| [relay-diff-first.md](relay-diff-first.md) | Why any of the diff early is worth 20 ms, and all of it early is worth nothing |
-| [relay-publisher.md](relay-publisher.md) | What the sequencer's node sends first, and when it sends more |
-| [relay-rumours.md](relay-rumours.md) | Why whole runs were slow under attack: routes to stripes that did not exist |
+| [transport.md](transport.md) | The first layer, without a libp2p host; QUIC or TCP; paths that lose packets. **Partly replaced** by [host](host.md) |
+| **The first relay, its transports, and attacks** | |
+| [relay-design.md](relay-design.md) | Why a block spreads as coded stripes along standing subscriptions. **Replaced** by [relay-stream](relay-stream.md) |
+| [relay-tuning.md](relay-tuning.md) | What the relay's constants decide, and what they do not. **Replaced** by [relay-stream](relay-stream.md) |
+| [relay-uplink.md](relay-uplink.md) | How a node learns how much it can send. **Replaced** by [relay-stream](relay-stream.md) |
+| [relay-downlink.md](relay-downlink.md) | How twenty parents avoid overrunning one thin link. **Replaced** by [relay-stream](relay-stream.md) |
+| [relay-diff-first.md](relay-diff-first.md) | Why any of the diff early is worth 20 ms, and all of it early is worth nothing. **Replaced** by [relay-stream](relay-stream.md) |
+| [relay-publisher.md](relay-publisher.md) | What the sequencer's node sends first, and when it sends more. **Replaced** by [relay-stream](relay-stream.md) |
+| [relay-rumours.md](relay-rumours.md) | Why whole runs were slow under attack: routes to stripes that did not exist. **Replaced** by [relay-stream](relay-stream.md) |
 | [relay-attacks.md](relay-attacks.md) | What adversaries that adapt did to the relay of segments, and the rules that answer them |
 | [lying-to-the-relay.md](lying-to-the-relay.md) | False depths, queues and publishers against the one relay, and eight real nodes under faults: what held honest nodes back |
-| [relay-under-attack.md](relay-under-attack.md) | Why only delivered chunks, and never claims, earn a peer standing |
-| [chunks-in-datagrams.md](chunks-in-datagrams.md) | Chunks in datagrams of their own: less lag and less CPU, without flooding thin links |
-| [history-in-datagrams.md](history-in-datagrams.md) | Filling a long path that loses packets, on any kernel, without taking what is others' |
+| [relay-under-attack.md](relay-under-attack.md) | Why only delivered chunks, and never claims, earn a peer standing. **Replaced** by [relay-stream](relay-stream.md) |
+| [chunks-in-datagrams.md](chunks-in-datagrams.md) | Chunks in datagrams of their own: less lag and less CPU, without flooding thin links. **Replaced** by [datagram](datagram.md) |
+| [history-in-datagrams.md](history-in-datagrams.md) | Filling a long path that loses packets, on any kernel, without taking what is others'. **Replaced** by [datagram](datagram.md) |
 | **Peers** | |
 | [peers.md](peers.md) | Finding peers, and keeping honest ones among Sybils |
 | [scarce-listeners.md](scarce-listeners.md) | When nearly everyone is behind NAT: more slots, and less fighting for them |
@@ -58,7 +58,6 @@ One file for each key decision: the problem, the options with their numbers, the
 | [judging-transports.md](judging-transports.md) | When a peer moves between QUIC and TCP, and how a full link is told from a policed one |
 | [crawling.md](crawling.md) | Counting a network without taking a slot, and what liars can make that cost |
 | [handshake-storms.md](handshake-storms.md) | When every node dials one thin publisher |
-| [upkeep.md](upkeep.md) | Dials, statuses and peers on thin uplinks, behind NAT and without UDP |
 | [audit.md](audit.md) | A second check from outside: what it found, and why there is now only one |
 | [breaking-freshness-and-groups.md](breaking-freshness-and-groups.md) | What the outside check found in proofs, the head record, groups and forwarding, and where it was itself wrong |
 | [attack-catalogue.md](attack-catalogue.md) | Every attack that was considered, what it still gains, and the measured costs |
@@ -73,7 +72,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [download.md](download.md) | Whom to ask for what, when peers may be slow, silent or lying |
 | [congestion-collapse.md](congestion-collapse.md) | Fetching over a link that is thin, shared or misjudged, and when to stop following the tip |
 | [left-behind.md](left-behind.md) | Sites behind a bottleneck, and networks that fall behind as a whole |
-| [drift.md](drift.md) | When following keeps a node behind, and which worlds still break promise 5 |
+| [drift.md](drift.md) | When following keeps a node behind, and which worlds still break promise 5. **Replaced** by [following](following.md) |
 | [thin-links.md](thin-links.md) | Staying at the tip on one and a half times the chain's rate |
 | [catch-up.md](catch-up.md) | One node from genesis at a gigabit, and what held it back |
 | [returning-without-waits.md](returning-without-waits.md) | Where a return's seconds go; restarting a download in place; fetching beside the wait and beside headers; a snapshot's CPU |
@@ -106,10 +105,10 @@ One file for each key decision: the problem, the options with their numbers, the
 | [damaged-files.md](damaged-files.md) | Lost, stale and misplaced files in the block store: what to trust, how to repair, and what it costs |
 | [coming-back.md](coming-back.md) | History by bytes, a skip that races the blocks in place of a long wait, and how fast old blocks come from slices |
 | [trial-of-coming-back.md](trial-of-coming-back.md) | What a tester found in skips, extra blocks and slow state files, and what the window of unsaved downloads costs |
-| [returning-nodes.md](returning-nodes.md) | Skipping ahead when peers have pruned the next block, and two ways in which saved work went backwards |
-| [state-storage.md](state-storage.md) | A state that checks every root at batch speed |
+| [returning-nodes.md](returning-nodes.md) | Skipping ahead when peers have pruned the next block, and two ways in which saved work went backwards. **Partly replaced** by [coming-back](coming-back.md) |
+| [state-storage.md](state-storage.md) | A state that checks every root at batch speed. **Replaced** by [swept-state](swept-state.md) |
 | [state-integrity.md](state-integrity.md) | Never a wrong value from a damaged file, and bounds for the worst legal chain |
-| [state-salvage.md](state-salvage.md) | Keeping what is sound of a damaged state, and fetching only the rest |
+| [state-salvage.md](state-salvage.md) | Keeping what is sound of a damaged state, and fetching only the rest. **Partly replaced** by [one-repair](one-repair.md) |
 | [derived-finality.md](derived-finality.md) | Saving what each final header and each halt rests on, so that other terms take nothing back |
 | [one-repair.md](one-repair.md) | One way to repair the swept store, and taking a snapshot with one pass of hashing |
 | [paths-of-recovery.md](paths-of-recovery.md) | Recovery as five paths and one search, the matrix that tests it, and why it did not shrink |
@@ -121,7 +120,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [one-node.md](one-node.md) | What a block and a query cost one node, and why waking threads was most of it |
 | [cold-state.md](cold-state.md) | Halving the reads at the tip of a state nineteen times its memory, and what that costs in writing |
 | [block-in-parts.md](block-in-parts.md) | Applying most of a block while the rest arrives, and queries that need not wait |
-| [checked-finality.md](checked-finality.md) | Refusing a mistaken certificate, verifying finality in clients, and resuming without `finalized` |
+| [checked-finality.md](checked-finality.md) | Refusing a mistaken certificate, verifying finality in clients, and resuming without `finalized`. **Partly replaced** by [settled-finality](settled-finality.md) |
 | [backlog.md](backlog.md) | The 900 blocks above finality as one window, with undo for each |
 | [swept-state.md](swept-state.md) | The state's store: its design, what each change gained, a cost model, and what the switch changed |
 | [state-checkpoints.md](state-checkpoints.md) | Restarting a large state on a busy chain, with checkpoints as deltas |
@@ -173,7 +172,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [runbooks-under-faults.md](runbooks-under-faults.md) | The group's procedures, followed with faults at their steps |
 | [settled-finality.md](settled-finality.md) | A watcher has the signers settle a block before it signs, and no node counts its peers |
 | [fitness-to-lead.md](fitness-to-lead.md) | A member keeps the lead only while it shows that it can build |
-| [emptying-a-state.md](emptying-a-state.md) | Replaced: one place emptied a state, and only on a named proof |
+| [emptying-a-state.md](emptying-a-state.md) | One place emptied a state, and only on a named proof. **Replaced** by [replacing-a-state](replacing-a-state.md) |
 | [replacing-a-state.md](replacing-a-state.md) | No state is deleted before its replacement's root is checked |
 | [fetching-beside-a-kept-state.md](fetching-beside-a-kept-state.md) | A state that has lost its history stays until another has been checked |
 | [five-stalls-and-a-crowded-site.md](five-stalls-and-a-crowded-site.md) | The causes of five stalls, and fixes that broke another case |

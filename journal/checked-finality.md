@@ -1,5 +1,7 @@
 # Finality that is checked
 
+*Its counting of peers was replaced: see [settled-finality.md](settled-finality.md).*
+
 Finality could be got wrong at three places: where it is signed, where it is read, and where a subscriber resumes. All three were seen on real processes at `d759740e`.
 The options below were compared on paper, unless they have a number.
 

@@ -1,5 +1,7 @@
 # The nearest leader
 
+*This design was replaced: see [slow-leaders.md](slow-leaders.md).*
+
 With segments sent ahead, a near leader's commit is hidden behind the relay. A far leader's is not: its header needs a round trip and then a flight to the nodes. So the lead must not stay with a far member.
 
 ## The rule

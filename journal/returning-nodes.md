@@ -1,5 +1,7 @@
 # Nodes that come back
 
+*Its waits were replaced: see [coming-back.md](coming-back.md).*
+
 ## Stuck for ever
 
 A node that had been away for longer than its peers keep blocks waited for its next block for ever, even with a fresh `--checkpoint`. So did one that had been stopped in

@@ -1,5 +1,7 @@
 # How the state is stored
 
+*This design was replaced: see [swept-state.md](swept-state.md).*
+
 All figures are from one machine. "Shared" is a 32-core Xeon that others kept at a load of 20 to 60, where times are up to half as long
 again and only byte and read counts are exact. "Quiet" is an idle EPYC without AVX-512. Seed 1 throughout; the runs are in
 `d759740e:results/state.md`.

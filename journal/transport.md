@@ -1,5 +1,7 @@
 # The transport
 
+*Its own connections were replaced: see [host.md](host.md).*
+
 `internal/net/p2p` is what the policies see of the world in a real node. It is on every block's path, so it should add nothing, and it is the first thing
 that a stranger reaches, so everything in it is bounded.
 
