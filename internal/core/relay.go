@@ -10,7 +10,8 @@ import (
 func Relay(c *Core) Propagation {
 	r := relay.New(c.Env, c.Peers, relayChain{c.Stages, c}, c.Log, relay.Config{Genesis: c.Genesis, Announced: c.Announced})
 	c.Stages.Listen(stages.Listener{Saved: r.Saved})
-	c.uplink, c.publishing, c.strained, c.siteQueue = r.Uplink, r.Publishing, r.Strained, r.SiteQueue
+	c.uplink, c.publishing, c.siteQueue = r.Uplink, r.Publishing, r.SiteQueue
+	c.strained = func() bool { return r.Strained() && !c.Fetcher.LacksPaths() }
 	c.rekeyRelay = r.Rekey
 	return r
 }

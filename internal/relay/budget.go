@@ -45,7 +45,7 @@ func (r *Relay) Strained() bool {
 
 // SiteQueue is the congestion at a link that the node shares with its nearest peers, or zero.
 func (r *Relay) SiteQueue() time.Duration {
-	if r.mesh.siteOverflows() {
+	if r.mesh.site.overflows(r.mesh.isLate()) {
 		return r.mesh.site.delay - crowdedDelay
 	}
 	return max(r.mesh.site.queue-crowdedDelay, 0)

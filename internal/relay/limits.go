@@ -93,6 +93,11 @@ const (
 	thinMemory = 10 * time.Minute
 	// A child may have turnsPerStripe for each stripe that it has been granted.
 	turnsPerStripe = 4
+	// A node takes each from a second parent too, unless their chunks would take spareWholeShare of its downlink. That parent is
+	// the first of spareChoices whose uplink could carry its load spareWholeRoom times.
+	spareWholeShare = 0.25
+	spareChoices    = turnsPerStripe - 1
+	spareWholeRoom  = 4
 )
 
 // The cost of a route.
@@ -112,8 +117,6 @@ const (
 	hopelessQueue = time.Second
 	// crowdingPenalty for each stripe from one parent spreads the risk over many.
 	crowdingPenalty = 2 * time.Millisecond
-	// streamWindowBytes is about what a TCP connection carries in a round trip, after a pause or under loss.
-	streamWindowBytes = 12 << 10
 	// worstScorePenalty is the penalty on a peer with the lowest score.
 	worstScorePenalty = 400 * time.Millisecond
 	// revocationPenalty is the lateness that a parent gets for each stripe that it takes back.

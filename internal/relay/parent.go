@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -54,6 +55,7 @@ type parent struct {
 	stripes     segment.Set // in the last Subscribe
 	wholes      bool        // likewise
 	turns       segment.Set // likewise
+	roomy       bool        // its uplink has room for spare ones
 	grantSerial uint32
 	stale       bool // the last Subscribe is out of date
 	noHeaders   bool // as the last Subscribe said
@@ -156,7 +158,7 @@ func (h *host) queue(p *peer, more int) time.Duration {
 func (h *host) crowding(p *peer, n int) time.Duration {
 	penalty := time.Duration(n) * crowdingPenalty
 	if p.TCP {
-		penalty += min(h.traffic.wait(n, streamWindowBytes/max(p.RTT, time.Millisecond).Seconds()), clockStep)
+		penalty += min(h.traffic.wait(n, machine.StreamWindowBytes/max(p.RTT, time.Millisecond).Seconds()), clockStep)
 	}
 	return penalty
 }

@@ -25,10 +25,12 @@ type site struct {
 	delay     time.Duration
 	watchedAt time.Time
 
-	mates  int  // peers that claim to be behind a full link
-	wider  int  // those that claim a wider uplink than the node has, and so should import before it
-	losing bool // some far peer has lately lost much, or the node could not tell
-	agreed bool // most near peers do, and some far ones do not
+	mates      int  // peers that claim to be behind a full link
+	neighbours int  // those of them that are near
+	blind      bool // the node has no UDP, so it sees no loss, and few delays
+	wider      int  // those that claim a wider uplink than the node has, and so should import before it
+	losing     bool // some far peer has lately lost much, or the node could not tell
+	agreed     bool // most near peers do, and some far ones do not
 }
 
 // farness is 0 for a peer that is about as near as any, and rises to 1 for one that is clearly not.
@@ -49,11 +51,9 @@ func (s *site) crowded() bool { return s.delay > crowdedDelay }
 // full reports that the link has no room for more than the site must import.
 func (s *site) full() bool { return s.delay > fullDelay && (s.agreed || s.queue > crowdedDelay) }
 
-// siteOverflows reports that the node is late behind a link that has lately lost much, as its near peers bear out. Idle paths
+// overflows reports that the node is late behind a link that has lately lost much, as its near peers bear out. Idle paths
 // look clear, so a node that waits its turn soon sees no queue, however full the rest of its site keeps the link.
-func (m *mesh) siteOverflows() bool {
-	return m.site.agreed && m.site.full() && m.site.losing && m.isLate()
-}
+func (s *site) overflows(late bool) bool { return s.agreed && s.full() && s.losing && late }
 
 func (m *mesh) lostHeavily(p *peer) bool { return m.env.Now().Sub(p.lossyAt) < siteHalfLife }
 
@@ -67,8 +67,8 @@ func (m *mesh) watchSite() {
 			p.lossyAt = now
 		}
 	}
-	// A node without UDP sees no loss, and few delays.
 	blind := !slices.ContainsFunc(m.peers, func(p *peer) bool { return !p.TCP })
+	s.blind = blind
 	s.losing = blind || slices.ContainsFunc(m.peers, func(p *peer) bool { return s.isFar(p) && m.lostHeavily(p) })
 	s.countWider(m.peers, m.env.Link().SureUp(), blind)
 	fade := func(d, halfLife time.Duration) time.Duration {
@@ -114,7 +114,7 @@ func (m *mesh) siteMemory(blind bool) time.Duration {
 }
 
 func (s *site) countMates(peers []*peer) {
-	s.nearest, s.mates = never, 0
+	s.nearest, s.mates, s.neighbours = never, 0, 0
 	for _, p := range peers {
 		s.nearest = min(s.nearest, max(p.RTT, time.Millisecond))
 	}
@@ -125,6 +125,7 @@ func (s *site) countMates(peers []*peer) {
 			s.mates++
 		case shares:
 			s.mates++
+			s.neighbours++
 			majority++
 		case far:
 			outside++

@@ -23,6 +23,11 @@ func (m *mesh) reviewWholes() {
 	}
 	// A node that sends little has only a guess at its own uplink, so it also goes by its parents'.
 	m.wholes = share > wholeShare || 3*busy > slotCount || (m.wholes && share > wholeShare/8)
+	m.spareWholes = m.wholes && !m.site.crowded() && slotCount*rate < spareWholeShare*link.Down
+	for _, p := range m.peers {
+		load := spareWholeRoom * rate * float64(p.parent.load)
+		p.parent.roomy = load < p.parent.uplink() || (p.parent.roomy && load < 2*p.parent.uplink())
+	}
 }
 
 // turnsOf gives each turn to the parent of the stripe with its number. The turns that are left go to the
@@ -39,8 +44,25 @@ func (m *mesh) turnsOf(p *peer) (turns segment.Set) {
 		if parent == p {
 			turns |= segment.Only(turn)
 		}
+		if m.spareFor(turn, parent) == p {
+			turns |= segment.Only(turn)
+		}
 	}
 	return turns
+}
+
+// spareFor is a second parent for a turn, or nil. With only one, each lost packet holds up all the nodes below it.
+// A stripe adds at most spareChoices turns, so no parent is asked for more than turnsPerStripe.
+func (m *mesh) spareFor(turn int, first *peer) *peer {
+	if !m.spareWholes || m.subscribed() < segment.Needed {
+		return nil
+	}
+	for i := range spareChoices {
+		if s := m.slots[(turn+i)%len(m.slots)]; s.parent != nil && s.parent != first && s.parent.parent.roomy {
+			return s.parent
+		}
+	}
+	return nil
 }
 
 // comesWhole reports that the node expects a segment in one message.

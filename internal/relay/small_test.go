@@ -222,3 +222,37 @@ func TestAThinPublisherWithABacklogSendsOneCopyFirstAndAnswersNoPulls(t *testing
 		}
 	}
 }
+
+func TestASmallSegmentComesFromASecondParentOnlyWhereLinksHaveRoom(t *testing.T) {
+	for name, c := range map[string]struct {
+		down        float64
+		parentsKbps uint32
+		spares      bool
+	}{
+		"with room":          {100e6 / 8, 100_000, true},
+		"on a thin downlink": {1e6 / 8, 100_000, false},
+		"among thin parents": {100e6 / 8, 500, false},
+	} {
+		n := newWorld(t).newNode()
+		n.link.Up, n.link.Down = 1e6/8, c.down
+		parents := n.suppliers(12, flight)
+		for _, p := range parents {
+			p.offer.UploadKbps, p.offer.Load = c.parentsKbps, 60
+			p.sendOffer()
+		}
+		for range 200 {
+			b := n.w.sign(tiny)
+			for _, p := range parents {
+				p.relay(b)
+			}
+			n.w.run(100 * ms)
+		}
+		turns := 0
+		for _, p := range parents {
+			turns += p.subscription.Turns.Len()
+		}
+		if turns < segment.Needed || (c.spares && turns < 3*segment.Needed/2) || (!c.spares && turns > segment.Needed) {
+			t.Errorf("%s, its parents have %d turns", name, turns)
+		}
+	}
+}

@@ -44,9 +44,11 @@ func (s *site) waitFor(delay time.Duration) time.Duration {
 //
 // Blocks spread within a site sooner than they cross a link that overflows, so with equal waits all would keep
 // fetching the same one. There the widest uplink waits least, since it also passes the block on soonest.
-func (m *mesh) blockToll(p *peer) time.Duration {
+func (m *mesh) blockToll(p *peer, behind bool) time.Duration {
 	s := &m.site
-	switch overflows := m.siteOverflows(); {
+	switch overflows := m.site.overflows(behind || m.isLate()); {
+	case s.blind && s.neighbours < leastNear:
+		// Its streams' stalls pass for a queue, and two such nodes bear each other out. So few could save few copies.
 	case overflows && (s.isFar(p) || m.lostHeavily(p)):
 		return scale(s.waitFor(s.delay), min(max(float64(s.wider), firstRank), lastRank))
 	case s.isFar(p):

@@ -39,14 +39,14 @@ func TestBehindAFullLinkANodeImportsOnlyWhatNoNeighbourDoes(t *testing.T) {
 
 func TestOnlyPeersBeyondAFullLinkPayAToll(t *testing.T) {
 	n, far, near := behindAFullLink(t, 64)
-	if n.Toll(far[0].peer) < time.Second || n.Toll(near[0].peer) != 0 {
-		t.Errorf("a far peer pays %v, and a near one %v", n.Toll(far[0].peer), n.Toll(near[0].peer))
+	if n.Toll(far[0].peer, false) < time.Second || n.Toll(near[0].peer, false) != 0 {
+		t.Errorf("a far peer pays %v, and a near one %v", n.Toll(far[0].peer, false), n.Toll(near[0].peer, false))
 	}
 	for _, p := range far[:6] {
 		p.peer.Queue = ms
 	}
-	if n.settle(slices.Concat(far, near)...); n.Toll(far[0].peer) != 0 {
-		t.Errorf("half of the far peers feign a queue, and the others pay %v", n.Toll(far[0].peer))
+	if n.settle(slices.Concat(far, near)...); n.Toll(far[0].peer, false) != 0 {
+		t.Errorf("half of the far peers feign a queue, and the others pay %v", n.Toll(far[0].peer, false))
 	}
 }
 
@@ -63,7 +63,7 @@ func TestBehindALinkThatOverflowsTheWidestUplinkWaitsLeast(t *testing.T) {
 		n.settle(slices.Concat(far, near)...)
 		near[0].announce(n.w.sign(40_000)) // which does not come
 		n.w.run(3 * time.Second)
-		tolls = append(tolls, n.Toll(far[0].peer))
+		tolls = append(tolls, n.Toll(far[0].peer, false))
 	}
 	if tolls[0] == 0 || tolls[0] > 100*ms || tolls[1] < time.Second || tolls[2] < 2*time.Second {
 		t.Errorf("with no, one and two wider neighbours it pays %v", tolls)
@@ -85,6 +85,35 @@ func TestANodeThatIsLateWithNoQueueToShowForItSoonForgetsASharedLink(t *testing.
 		offers := heardOf[*wire.Offer](near[0])
 		if forgot := offers[len(offers)-1].Depths == nil; forgot != forgets {
 			t.Errorf("with neighbours that take %v, it has forgotten the link: %v", nearReady, forgot)
+		}
+	}
+}
+
+func TestANodeThatLacksAnOldBlockWaitsItsTurnThoughTheRelayIsOnTime(t *testing.T) {
+	n, far, near := behindAFullLink(t, 64)
+	for _, p := range far {
+		p.peer.Loss = 0.5
+	}
+	for _, p := range near {
+		p.offer.UploadKbps *= 2
+	}
+	n.settle(slices.Concat(far, near)...)
+	if onTime, behind := n.Toll(far[0].peer, false), n.Toll(far[0].peer, true); behind < 5*onTime {
+		t.Errorf("among six wider neighbours it pays %v, and %v if it lacks none", behind, onTime)
+	}
+}
+
+func TestANodeWithoutUDPPaysATollOnlyAmongSeveralNeighbours(t *testing.T) {
+	for neighbours, want := range map[int]bool{6: true, 2: false} {
+		n, far, near := behindAFullLink(t, 64)
+		for _, p := range slices.Concat(far, near) {
+			p.peer.TCP = true
+		}
+		for _, p := range near[neighbours:] {
+			p.peer.RTT = 60 * ms
+		}
+		if n.w.run(time.Second); (n.Toll(far[0].peer, false) > 0) != want {
+			t.Errorf("among %d it pays %v", neighbours, n.Toll(far[0].peer, false))
 		}
 	}
 }

@@ -57,13 +57,12 @@ The first has a downlink of 1.5 times the chain's rate, whose estimate stayed at
 
 Worlds of 50 nodes had made the bug look rarer than it is. None had a ban, a wrong answer or a needless refusal. In 94 the checker also found five nodes stuck at block 0, which breaks promise 5.
 
-- **94** is a site behind one link: see [B39](B39-sites.md#attempts-at-96fdad9a). In 17 the worst nodes were also of one site, and up to 7 s late.
+- **94** is a site behind one link: see [B4070](B4070-a-site-fetches-every-block-many-times.md). In 17 the worst nodes were also of one site, and up to 7 s late.
 - **In 70** none of the 17 nodes that were behind at the end had UDP. The chain takes 22 Mbit/s, and paths lose 1.6%. The worst node had about 25 peers, and its answers came at about a third of the chain's rate.
-  It stayed in the relay while up to 76 s behind, and made only 11 dials in a minute, though more paths are what it needs. Nothing was tried for that.
+  It stayed in the relay while up to 76 s behind, and made only 11 dials in a minute, though more paths are what it needs. That is [B4071](B4071-too-few-streams-for-a-heavy-chain.md).
 - In 0, 14 and 39 the worst node was 3.6 to 4.1 s late, and refused nothing. The others were not traced.
 
-**World 6610300** has room, and no node of it stalls, but its p99 is 1.2 s against a limit of 0.5. Its blocks are 10 KB, in clumps, on paths that lose 1.4%. Nodes needed only 1,000 to 7,000 chunks for 700 blocks, so most took them whole.
-The slowest 1% see even the header after 770 ms, and wide nodes are as late as thin ones. By reading, a whole segment has one parent and no spare, so each loss holds up a subtree. Taking chunks instead was not tried.
+**World 6610300** is [B4072](B4072-small-blocks-had-no-spare.md).
 
 **World 6610355** had no stall in one draw at `6660023f`, but narrowly: one start took 29.9 s, and one node was 2.7 s late. That node, on 8 Mbit/s down and 1 up, often took all 35 stripes from two or three parents, and was late as it replaced them.
 

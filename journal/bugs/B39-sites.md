@@ -1,6 +1,6 @@
 # B39. Nodes that share one narrow link fell behind together, and stayed there
 
-**Partly open.** A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and with large blocks even a small site may not be live after 100 s. Allow each node 200 kbit/s of the link, beside five copies of the chain.
+**Partly open.** A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and with large blocks even a small site may need 100 s. Allow each node 200 kbit/s of the link, beside five copies of the chain.
 
 Kind: behind. Promise: 5: P42.
 
@@ -41,17 +41,6 @@ Tried, and dropped: letting followers import whenever they were short, or saw no
 taking a long round trip for a queue, which misled a quarter of a thin network; fewer roots, no pulls from the publisher, and history that does not yield, none of which helped a network that was far behind.
 Followers keep their far connections: in 20081 they have only about eight each, and most of the upkeep is handshakes that others begin.
 
-## Why world 8400094 never arrives
-
-This is from simulated traces at `6660023f`. Its 38 nodes share 14 Mbit/s, and the chain begins with six blocks of 813 KB, which the relay gives up while the site's dials fill the link.
-**The relay then delivers nearly all later blocks, and the link is often idle. It is the fetching of the first ones that never ends,** for two reasons.
-
-- **The toll grows with a block's size, whatever the link's rate.** `spares` waits 3 to 22 s for each 8 KB, which is 5 to 37 minutes for a block that crosses in half a second. Each request for a small block begins that wait again.
-- **A node has five to twelve requests open across the link,** from its first seconds or from turns. All trickle, so few time out, and in 70 s two traced nodes completed no large one.
-
-Counting at most 40 or 64 KB of a block did not help. Allowing one request across the link at a time got one block through, and none together with that bound.
-Left to try: cancel all but the oldest request once there is a toll, or pull old blocks as chunks, which the site's nodes can share.
-
 ## Attempts at `96fdad9a`
 
 All of this is simulated. `small-site` passes on seeds 1 to 6, within 2.8 s. **World 20159 does worse than was known:** in two takes of six, five or six nodes of its site were never live in its 101 s. Those takes would miss the test's bound of 90 s.
@@ -67,8 +56,7 @@ So `site.queue` stayed at zero, and each node fetched its own copy of the backlo
 **That rule is the best lead, but is not in the product.** Two in five of a late node's far peers could then feign a shared link, where it now takes three in four. Thin networks would probably see false sites more often too, which was not measured.
 Left to try: keep the quartile, but count only the peers that are sending chunks or answers. Visiting the bootstraps every 5 s while alone changed nothing in takes 0 and 1.
 
-**World 8400094** has 38 nodes behind 14 Mbit/s, for a chain of 1.6 with some blocks of over 800 KB. None was live in its 103 s, with that rule or without. They do see the link, and pay the toll.
-But most of them fetch the same large block at once, at 10 to 30 KB/s each, and the link stays full. Whether they would recover in a longer run is not known.
+**World 8400094,** whose site never went live, is [B4070](B4070-a-site-fetches-every-block-many-times.md). A toll on at most 64 KB of a block had not cured it, and nor had one request across the link at a time.
 
 ## Tests
 

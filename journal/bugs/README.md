@@ -822,6 +822,10 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4035](B4035-trial-spent-on-the-release.md) | A trial of TCP is spent on peers that cannot move | fixed |
 | [B4036](B4036-newcomers-starve-behind-a-cap.md) | Newcomers behind one capped supplier hardly advance | open |
 | [B4050](B4050-blocks-and-the-sweep-took-turns.md) | On withheld cores, blocks and the sweep took turns | fixed |
+| [B4070](B4070-a-site-fetches-every-block-many-times.md) | A site that started into large blocks fetched each many times over, and never went live | fixed |
+| [B4071](B4071-too-few-streams-for-a-heavy-chain.md) | A node without UDP had too few paths for a heavy chain, and looked for no more | fixed |
+| [B4072](B4072-small-blocks-had-no-spare.md) | Each lost packet of a small block held up all the nodes below it | fixed |
+| [B4073](B4073-one-high-estimate-kept-a-thin-node-in-the-relay.md) | One estimate that was too high kept a thin node in the relay for a minute | fixed |
 | [B4090](B4090-restart-ignores-the-state-file.md) | A stranded download was never begun again while `--snapshot` was given | fixed |
 | [B4091](B4091-early-download-without-rest.md) | Peers that sent each block at the last moment had a node fetch states without rest | fixed |
 | [B4110](B4110-snap-sync-of-a-short-chain.md) | `--client-sync` on a chain of 64 blocks or fewer left geth stuck | fixed |

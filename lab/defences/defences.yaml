@@ -1288,6 +1288,10 @@
 - name: Chunks that nobody asked for do not use up the budget for pulls
   never: '!owed'
   test: TestChunksThatNobodyAskedForDoNotKeepANodeFromPulling
+- name: An answer that was asked for in a turn is not withdrawn, whatever peers feign
+  old: '|| q.inTurn'
+  new: '|| false'
+  test: TestAnAnswerThatCrawlsInItsTurnIsNotWithdrawn
 - name: A full link keeps no peer from its turn for long
   always: 'r.now.Sub(r.rotas[w].lateSince) < tollPatience'
   test: TestATollKeepsNoPeerFromItsTurnForLong

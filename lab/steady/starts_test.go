@@ -2,6 +2,7 @@ package steady_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/report"
@@ -37,4 +38,17 @@ func TestNodesWithoutUDPGoLiveOnDownlinksThatTheChainNearlyFills(t *testing.T) {
 	s := world.Plan.Scenario
 	s.Scale(50)
 	shortfall{bug: "B1323", meanLag: 1.2, worstLag: 60, refusing: 6}.run(t, s.Plan(6100002))
+}
+
+// The whole site asks for the same large blocks before it sees its link. It takes about 30 s of one core.
+func TestASiteThatStartsIntoLargeBlocksReachesTheTip(t *testing.T) {
+	testmark.Long(t)
+	run := simulateAny(t, scenarioAt(t, "../../scenarios/stalls/site-starts-into-large-blocks.yaml").Plan(1))
+	shortfall{}.judge(t, run, steady.Judge(run, time.Minute, run.End))
+}
+
+func TestNodesWithoutUDPFindEnoughPathsForAHeavyChain(t *testing.T) {
+	testmark.Long(t)
+	run := simulateAny(t, scenarioAt(t, "../../scenarios/stalls/few-streams-for-a-heavy-chain.yaml").Plan(1))
+	shortfall{}.judge(t, run, steady.Judge(run, 90*time.Second, run.End))
 }

@@ -190,4 +190,4 @@ func (m *Mesh) Close() error {
 func (m *Mesh) PublishSegment(*segment.Segment) {}
 
 // Toll is always zero.
-func (m *Mesh) Toll(*machine.Peer) time.Duration { return 0 }
+func (m *Mesh) Toll(*machine.Peer, bool) time.Duration { return 0 }

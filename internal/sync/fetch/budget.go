@@ -39,7 +39,7 @@ func (f *Fetcher) newBudget(now time.Time) budget {
 	b.bytes, b.widest = int(f.inflow.rate(now)*budgetTime.Seconds()), f.inflow.widest()
 	// On a tight link, one answer that is held back and then sent all the same takes the room for catching up.
 	b.exploring, b.widen = f.tight || b.tooFullToExplore(), b.underused(f.requests)
-	b.losing = f.losesGround(now)
+	b.losing = f.losesGround(now) || f.LacksPaths()
 	for _, q := range f.requests {
 		if !q.overdue || (q.flows(now) && f.inflow.inUse()) {
 			b.count(q)
@@ -134,7 +134,7 @@ func (f *Fetcher) losesGround(now time.Time) bool {
 	if rate >= gainingPace*f.follow.ChainRate() {
 		f.ampleAt = now
 	}
-	return f.rotas[blockWork].fallsShort() && now.Sub(f.ampleAt) > backlogTime
+	return f.rotas[blockWork].isLate() && now.Sub(f.ampleAt) > backlogTime
 }
 
 // needsMorePaths reports that one more peer should be put to work, however full the link seems. Paths that are

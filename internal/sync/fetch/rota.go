@@ -111,9 +111,9 @@ func (p place) waits(now time.Time) bool {
 // worthOfBytes is the slack that verified data earns.
 func worthOfBytes(bytes int) time.Duration { return seconds(float64(bytes) / gainingRate) }
 
-// worthOfBlock goes by the signed times if the chain is slower than it may be.
+// worthOfBlock goes by the signed times if the chain is slower than gainingRate, and by its rate if it is faster.
 func (f *Fetcher) worthOfBlock(need stages.Need) time.Duration {
-	h, worth := need.Header, worthOfBytes(needBytes(need))
+	h, worth := need.Header, seconds(float64(needBytes(need))/max(gainingRate, gainingPace*f.follow.ChainRate()))
 	if parent := f.chain.Header(chain.Ref{Height: h.Height - 1, Hash: h.Parent}); parent != nil {
 		worth = max(worth, seconds(follow.SignedAfter(h, parent).Seconds()/gainingPace))
 	}
@@ -133,8 +133,7 @@ func (f *Fetcher) earn(s *supplier, w work, worth time.Duration) {
 // gaining reports that the download is well within its slack. The holder then keeps its turn without being favoured.
 func (t *rota) gaining() bool { return t.slack > maxSlack/2 }
 
-// fallsShort reports that the download is late, and is not gaining.
-func (t *rota) fallsShort() bool { return !t.lateSince.IsZero() && !t.gaining() }
+func (t *rota) isLate() bool { return !t.lateSince.IsZero() }
 
 // noteRequest starts the holder's clock, however soon it answers.
 func (t *rota) noteRequest(s *supplier, now time.Time) {

@@ -19,6 +19,8 @@ const (
 	// Beyond longToll the node is meant to leave the link to others, so both bounds shrink, down to chanceLoss and clearQueue.
 	longToll   = 3 * time.Second
 	chanceLoss = 0.1
+	// It then withdraws an answer that would need hopelessTime more. Neighbours can claim any rank, so a slow one is kept.
+	hopelessTime = 30 * time.Second
 	// An idle path soon shows no loss, so one that has counts lossWeight times, for up to lossMemory.
 	lossWeight = 16
 	lossMemory = time.Minute
@@ -61,6 +63,21 @@ func (r *round) payToll(q *request) {
 	}
 }
 
+// leaveLink withdraws the answers that crawl across a link which the node is meant to leave to others. A whole site asks
+// before it sees the link, and again whenever the idle paths look clear. Hundreds of copies then share it, and none ends.
+func (r *round) leaveLink() {
+	for _, q := range r.requests {
+		// Defence: an answer that was asked for in a turn is not withdrawn, whatever peers feign.
+		if len(q.needs) == 0 || q.cancelled || q.inTurn || r.now.Sub(q.sentAt) < budgetTime {
+			continue
+		}
+		if s := q.supplier; r.tollOn(s) > longToll && s.remaining(q, r.now) > hopelessTime {
+			q.excused = true
+			r.cancel(q)
+		}
+	}
+}
+
 // sparesTurn reports that a peer beyond the link is passed over in a rota.
 func (r *round) sparesTurn(s *supplier, w work) bool {
 	// Defence: a full link keeps no peer from its turn for long.
@@ -88,7 +105,7 @@ func (c *clearance) note(now time.Time, p *machine.Peer, toll time.Duration) {
 }
 
 func (r *round) tollOn(s *supplier) time.Duration {
-	each := r.config.Relay.Toll(s.peer)
+	each := r.config.Relay.Toll(s.peer, r.rotas[blockWork].isLate() && r.status.Target.Height <= r.status.Head.Height+longDownload)
 	if each == 0 {
 		s.clearance = clearance{}
 		return 0

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/lab/scenario"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -86,5 +87,34 @@ func amongFeigners(t *testing.T, path func(honest *machine.Peer)) {
 	w.pass(30 * time.Second)
 	if lag := w.pass(3 * time.Minute); lag > 7*time.Second {
 		t.Errorf("it was %v behind", lag)
+	}
+}
+
+// crawlingAcross has a node ask for large blocks, and only then see that their answers share a link which overflows.
+func crawlingAcross(t *testing.T, toll time.Duration) (w *thinNetwork, cancels uint64) {
+	w, _ = beyondAFullLink(t, 6)
+	w.n.toll, w.bytes = 0, 400*kb
+	for _, p := range w.peers {
+		p.host.SetLink(scenario.Link{Down: 100e6, Up: 50e3})
+	}
+	w.pass(2 * time.Second)
+	w.n.toll = toll
+	w.run(3 * time.Second)
+	return w, w.n.fetcher.Status().Counters.Cancels
+}
+
+func TestOnlyANodeThatShouldLeaveTheLinkToOthersWithdrawsAnswersThatCrawl(t *testing.T) {
+	if _, cancels := crawlingAcross(t, 20*time.Second); cancels < 2 {
+		t.Errorf("behind wider neighbours it withdrew %d", cancels)
+	}
+	if _, cancels := crawlingAcross(t, 30*time.Millisecond); cancels > 0 {
+		t.Errorf("with the widest uplink it withdrew %d", cancels)
+	}
+}
+
+func TestAnAnswerThatCrawlsInItsTurnIsNotWithdrawn(t *testing.T) {
+	w, _ := crawlingAcross(t, 20*time.Second)
+	if w.run(8 * time.Minute); !w.isAtTheTip() {
+		t.Errorf("its head is at %d", w.n.stages.Head().Height)
 	}
 }

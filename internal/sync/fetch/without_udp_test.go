@@ -79,3 +79,20 @@ func TestANodeWithoutUDPStaysInAWorkingRelayWhileOneOldBlockIsSlowToCome(t *test
 		t.Error("it waits for good, though one peer would send the block")
 	}
 }
+
+func TestOnlyALateNodeWhoseStreamsAreTooFewForTheChainLacksPaths(t *testing.T) {
+	for bytes, want := range map[int]bool{450 * kb: true, 16 * kb: false} {
+		w := withoutUDP(t, 500*time.Millisecond, bytes, 2)
+		w.moveAway(w.peers)
+		if w.pass(10 * time.Second); w.n.fetcher.LacksPaths() {
+			t.Error("it lacks paths at the tip")
+		}
+		for _, p := range w.peers {
+			withhold(p)
+		}
+		w.relays = false
+		if w.pass(8 * time.Second); w.n.fetcher.LacksPaths() != want {
+			t.Errorf("with blocks of %d bytes, it lacks paths: %v", bytes, !want)
+		}
+	}
+}

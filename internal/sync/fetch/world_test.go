@@ -287,4 +287,4 @@ func (n *node) Address(p *machine.Peer) (wire.Address, bool) {
 	return wire.Address{ID: p.ID, At: p.Remote}, true
 }
 
-func (n *node) Toll(*machine.Peer) time.Duration { return n.toll }
+func (n *node) Toll(*machine.Peer, bool) time.Duration { return n.toll }

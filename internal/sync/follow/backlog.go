@@ -154,13 +154,13 @@ type level struct {
 
 // hasLevelledOff reports that fetching brings just the chain's rate over a link with room, and leaves the node late all the same.
 // Its lag is then the time that one block takes on one path, and only the relay spreads a block over several.
-func (p *Policy) hasLevelledOff(now time.Time, b backlog, outlook projection, d Download) bool {
+func (p *Policy) hasLevelledOff(now time.Time, b backlog, d Download) bool {
 	start, passed := p.level, now.Sub(p.level.since)
-	late := !p.following && b.stale > 0 && !b.long && outlook.fits && !p.network.late && !p.network.thin && !p.chain.Busy()
+	late := !p.following && b.stale > 0 && !b.long && p.forecast.on(p.downlink.lately).fits && !p.network.late && !p.network.thin && !p.chain.Busy()
 	if late && passed < trialTime {
 		return false
 	}
 	p.level = level{now, d.Answered}
 	rate := float64(d.Answered-start.answered) / passed.Seconds()
-	return late && rate > p.ChainRate()/gainingCopies && rate < min(gainingCopies*p.ChainRate(), fullShare*p.downlink.rate) && d.SoleSupplier() == nil
+	return late && rate > p.ChainRate()/gainingCopies && rate < min(gainingCopies*p.ChainRate(), fullShare*p.downlink.lately) && d.SoleSupplier() == nil
 }

@@ -19,6 +19,7 @@ type downlink struct {
 	// rate is in bytes a second. Once the relay's stream has measured it, it does
 	// not fall while the node only fetches, since slow peers would pass for a thin link.
 	rate      float64
+	lately    float64   // does fall, so one estimate that was too high does not last
 	estimates peak      // the transport's, which dip whenever the peers' uplinks are full
 	fullAt    time.Time // when it was last seen to be no wider than its estimate
 }
@@ -31,8 +32,8 @@ func (p *Policy) measureDownlink(now time.Time, link machine.Link) {
 	if link.Down < leastMeasured {
 		link.Down = thinnestLink
 	}
-	if lately := l.estimates.add(now, link.Down); p.following || p.relay.Rate() == 0 || l.rate < lately {
-		l.rate = lately
+	if l.lately = l.estimates.add(now, link.Down); p.following || p.relay.Rate() == 0 || l.rate < l.lately {
+		l.rate = l.lately
 	}
 }
 

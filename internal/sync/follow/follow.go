@@ -73,6 +73,7 @@ type Download struct {
 	Intake     float64   // bytes a second of answers
 	Answered   int64     // bytes of answers since the start, whole or not
 	SuppliedAt time.Time // when needed data last came, or none was missing
+	LacksPaths bool      // its paths are few and narrow, which looks just like a full downlink
 	// SoleSupplier returns the peer that is sending blocks, and has lately sent most of all that was needed, chunks included, or nil.
 	SoleSupplier func() *machine.Peer
 	// Peers yields each peer, and whether it claims to be at the tip.
@@ -167,10 +168,10 @@ func (p *Policy) Review(d Download) {
 	p.reviewedAt = now
 	outlook := p.forecast.on(p.downlink.rate)
 	b := p.backlog(status, outlook)
-	if p.hasLevelledOff(now, b, outlook, d) {
+	if p.hasLevelledOff(now, b, d) {
 		p.levelledAt = now
 	}
-	if p.catchesUp(now, b, d, status.Counters.PayloadBytesSaved) || p.needsRoom(b, outlook, link, d.Intake) {
+	if p.catchesUp(now, b, d, status.Counters.PayloadBytesSaved) || p.needsRoom(b, outlook, link, d) {
 		p.neededAt = now
 	}
 
@@ -202,13 +203,13 @@ func (p *Policy) surveyPeers(d Download) {
 }
 
 // needsRoom reports that the node's link is full, and that a backlog would have a use for what following takes of it.
-func (p *Policy) needsRoom(b backlog, outlook projection, link machine.Link, intake float64) bool {
-	down, relayed := p.downlink.rate, p.following && p.relayIsAtWork()
+func (p *Policy) needsRoom(b backlog, outlook projection, link machine.Link, d Download) bool {
+	intake, down, relayed := d.Intake, p.downlink.rate, p.following && p.relayIsAtWork()
 	switch {
-	case !b.long && p.env.Now().Sub(p.levelledAt) < thinBacklogTime:
+	case !b.long && outlook.fits && p.env.Now().Sub(p.levelledAt) < thinBacklogTime:
 		return false
 	case b.long || !outlook.fits:
-	case relayed && !b.large, p.fetchingCannotGain(relayed):
+	case relayed && (!b.large || d.LacksPaths), p.fetchingCannotGain(relayed):
 		return false
 	}
 	return p.chain.Busy() ||

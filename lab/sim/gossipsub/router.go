@@ -323,4 +323,4 @@ func (r *Router) tendMesh() {
 func (r *Router) PublishSegment(*segment.Segment) {}
 
 // Toll is always zero.
-func (r *Router) Toll(*machine.Peer) time.Duration { return 0 }
+func (r *Router) Toll(*machine.Peer, bool) time.Duration { return 0 }
