@@ -545,3 +545,69 @@ func TestAStrandedDownloadIsBegunAgainFromAStateFile(t *testing.T) {
 	n.hear(tip, 5*time.Second)
 	n.wantState(tip)
 }
+
+func TestAnEarlyDownloadGoesOnAfterARestartAndFetchesNothingAgain(t *testing.T) {
+	t.Parallel()
+	n, from, tip := away(t, 100)
+	n.size = largeStateBytes
+	fetchingEarly(n, from)
+	had, _ := n.state.Aside()
+	n.cutPower()
+	n.AskPeersWith(func(height uint64) bool { return height < n.firstBlock })
+	n.hear(tip, 15*time.Second)
+	if _, missing := n.MissingState(); !slices.Equal(missing, had.Missing) {
+		t.Errorf("it lacks %v, and asks for %v", had.Missing, missing)
+	}
+	if fetched := n.supply(from, tip, 30*time.Second); fetched > stateBytes(tip)/2 {
+		t.Errorf("it has fetched %d more bytes of %d", fetched, stateBytes(tip))
+	}
+	n.wantState(tip)
+	n.wantOneState()
+}
+
+func TestAPowerCutAnywhereAsADownloadIsBegunAgainLosesNothing(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	w := newWorld()
+	tip := w.grow(w.genesis, 10, everyTwoSeconds)
+	first := start(t, w, stages.Config{Checkpoint: tip.ref()})
+	from, tip := stranded(first, tip)
+	first.stop()
+	var cuts []cut
+	cutEverywhere(first, first.fs.(*vfs.MemFS), new(int), &cuts)
+	first.mustBoot()
+	first.restartDownload(from)
+	first.serveChunk(from)
+	for i, c := range cuts {
+		for _, firstBlock := range []uint64{60, 110} {
+			n := newNode(t, w, c.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: seeded(1)}), first.config)
+			n.promises, n.size, n.firstBlock = c.promises.clone(), largeStateBytes, firstBlock
+			n.mustBoot()
+			if n.hear(tip, 5*time.Second); firstBlock == 60 && !n.HasState() && n.Status().SnapshotShare < 0.75 {
+				t.Errorf("after cut %d it has %v of the state, though the blocks have come", i, n.Status().SnapshotShare)
+			}
+			n.supply(from, tip, time.Minute)
+			n.wantState(tip)
+		}
+	}
+}
+
+func TestAWholeEarlyDownloadIsNotUsedBeforeThirtySeconds(t *testing.T) {
+	t.Parallel()
+	n, from, tip := away(t, 100)
+	n.size = largeStateBytes
+	n.AskPeersWith(func(uint64) bool { return true })
+	base, began := n.Status().Base, n.now
+	if fetched := n.supply(from, tip, 15*time.Second); fetched == 0 {
+		t.Fatal("it has fetched nothing")
+	}
+	for n.now.Sub(began) < 26*time.Second { // the wait began 3 s before
+		n.Heard()
+		n.pass(time.Second)
+	}
+	n.firstBlock = 0
+	n.hear(tip, 15*time.Second)
+	if n.wantState(tip); n.Status().Base != base {
+		t.Error("it has skipped to", n.Status().Base)
+	}
+}

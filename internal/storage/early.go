@@ -18,14 +18,16 @@ func (d *OnDisk) ImportBeside(chunk *statedb.Verified) (err error) {
 	defer d.swap.RUnlock()
 	d.dropping.Lock()
 	defer d.dropping.Unlock()
-	if d.closed || d.using != topDir || d.lackingBytes(0) > 0 || (d.early == nil && d.aside.Load() != nil) {
+	if d.closed || d.using != topDir || d.lackingBytes(0) > 0 {
 		return ErrNoRoom
 	}
 	if d.early == nil {
 		o := d.options
 		o.Dir, o.Grant, o.MemoryBytes = d.path(incomingDir), nil, earlyMemoryBytes
-		if err = d.removeIncoming(); err != nil { // which can only be empty or damaged
-			return err
+		if d.aside.Load() == nil {
+			if err = d.removeIncoming(); err != nil { // which can only be empty or damaged
+				return err
+			}
 		}
 		if d.early, err = statedb.Open(o); err != nil {
 			return err

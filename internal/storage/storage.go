@@ -157,7 +157,7 @@ type State interface {
 	DropIncoming() error
 	// Import is statedb's ImportVerified.
 	Import(chunk *statedb.Verified) error
-	// ImportBeside adds a chunk to a new download, for FetchBeside to go on with. It fails with ErrNoRoom if that would not fit, or there is another.
+	// ImportBeside adds a chunk to the download that is not in use, or begins one, for FetchBeside to go on with. It fails with ErrNoRoom if that would not fit.
 	ImportBeside(chunk *statedb.Verified) error
 	RestartImport(height uint64) error
 	ResumeImport(attempt int) error

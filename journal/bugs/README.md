@@ -828,6 +828,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4073](B4073-one-high-estimate-kept-a-thin-node-in-the-relay.md) | One estimate that was too high kept a thin node in the relay for a minute | fixed |
 | [B4090](B4090-restart-ignores-the-state-file.md) | A stranded download was never begun again while `--snapshot` was given | fixed |
 | [B4091](B4091-early-download-without-rest.md) | Peers that sent each block at the last moment had a node fetch states without rest | fixed |
+| [B4092](B4092-restart-idles-and-fetches-again.md) | A node that was restarted amid a skip idled for 30 s, and fetched saved parts again | fixed |
 | [B4110](B4110-snap-sync-of-a-short-chain.md) | `--client-sync` on a chain of 64 blocks or fewer left geth stuck | fixed |
 | [B4111](B4111-a-leaders-source-that-stops.md) | A group with `--from` signed nothing while its leader's source had stopped following | fixed |
 | [B4112](B4112-a-trailing-watcher-stops.md) | `finalize --trail` stopped for good because its client had yet to see a reorg | fixed |

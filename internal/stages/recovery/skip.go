@@ -180,9 +180,10 @@ func (s *skip) skipOnceIdle(target int, why string) {
 // mayFetchEarly reports that the link would idle for the rest of the wait, as all peers say that they have pruned the next block.
 // The state stays in use meanwhile, so their word costs only a download, for which the node then rests as for any.
 func (s *skip) mayFetchEarly(target int, whole uint64) bool {
-	_, begun := s.State.Aside()
+	aside, begun := s.State.Aside()
 	_, kept := s.State.Kept()
-	return target == 0 && s.pastCheckpoint() && !begun && !kept && !s.wait.expired && s.pace.phase != sampling &&
+	addsUp := !begun || (aside.Lowest > whole && !aside.Salvaged && !aside.Refilling)
+	return target == 0 && s.pastCheckpoint() && addsUp && !kept && !s.wait.expired && s.pace.phase != sampling &&
 		s.allHavePruned != nil && s.allHavePruned(whole+1) && !s.isSmall() && s.rest.isOver()
 }
 

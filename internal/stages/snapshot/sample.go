@@ -39,10 +39,13 @@ func (s *Syncer) BeginSample(minHeight uint64) {
 }
 
 // BeginEarly is BeginSample for a node that has a state, and will skip the block above a height unless that comes.
-// The chunks are kept beside the state, as long as they fit, and the skip goes on with them.
+// The chunks are kept beside the state, as long as they fit, with any that are there already, and the skip goes on with them.
 func (s *Syncer) BeginEarly(minHeight, above uint64) {
 	s.BeginSample(minHeight)
 	s.sample.keepAbove = above
+	if aside, begun := s.state.Aside(); begun {
+		s.sample.missing = aside.Missing
+	}
 }
 
 // addToSample takes a chunk that has been proved.
