@@ -87,6 +87,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [trial-of-finality.md](trial-of-finality.md) | What a tester found with real watchers under faults, and a verdict on each promise |
 | [trial-of-health.md](trial-of-health.md) | What a tester found in readiness, staleness, rotations and mistaken genesis files, and what held |
 | [trial-of-joining.md](trial-of-joining.md) | What a tester found in the page log and in joins under power cuts, and how long an aged tree takes to open |
+| [trial-of-returning.md](trial-of-returning.md) | Early, unlinked and restarted downloads under faults, and what holds up a return from the peak |
 | [trial-of-signers.md](trial-of-signers.md) | What a tester found in settling, overruling, restoring and upgrading, and whether the signers' changed tests are as strict |
 | [trial-of-the-signers-records.md](trial-of-the-signers-records.md) | What a tester found in changes of key amid faults, in the lone signer and in the return of the lead |
 | [trial-of-one-node.md](trial-of-one-node.md) | A rise in CPU that did not repeat, and how much of a query's p99 was the caller's |
