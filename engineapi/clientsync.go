@@ -38,7 +38,7 @@ func (f *Follower) syncOrReplay(ctx context.Context, node api.Status, tip *block
 	if err != nil {
 		return err
 	}
-	if !syncs && (head.number > 0 || tip.number <= pivotDepth) {
+	if !syncs && (head.number > 0 || tip.number == 0) {
 		err := f.replay(ctx, node, tip)
 		if _, refused := errors.AsType[rpc.Error](err); refused {
 			return fmt.Errorf("%w; if a reorg has gone below the state that the client fetched from its peers, delete its data so that it syncs again", err)
@@ -50,7 +50,7 @@ func (f *Follower) syncOrReplay(ctx context.Context, node api.Status, tip *block
 	if !isProved(node) {
 		return errors.New("the execution client is to sync, but the node has not proved that it has caught up")
 	}
-	if head.number == 0 && tip.number <= pivotDepth {
+	if tip.number <= pivotDepth {
 		return fmt.Errorf("%w, once the chain has over %d blocks", errClientSyncs, pivotDepth)
 	}
 	// A new client needs each head, as its peers serve only their latest states.

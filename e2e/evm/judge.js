@@ -22,7 +22,8 @@ export function judge ({ transactions, blocks, receipts, faults, unwoundTo, outc
 
   // Only the unwind may remove a receipt, and none of its branch may be given once the next branch has been shown.
   const removed = new Map(outcome.signed.filter(b => b.number > unwoundTo).map(b => [b.hash, b]))
-  const replacedAt = Math.min(...blocks.filter(b => b.number > unwoundTo && outcome.chain[b.number]?.hash === b.hash).map(b => b.answered))
+  const shown = [...blocks, ...receipts.map(r => ({ ...r, hash: r.block }))]
+  const replacedAt = Math.min(...shown.filter(b => b.number > unwoundTo && outcome.chain[b.number]?.hash === b.hash).map(b => b.answered))
   for (const r of receipts) {
     const [place, old] = [places.get(r.hash), removed.get(r.block)]
     const stands = place && ['block', 'number', 'index', 'succeeded'].every(field => place[field] === r[field])

@@ -179,7 +179,8 @@ async function readOutcome (net, record) {
     const data = viem.encodeFunctionData({ abi: token.abi, functionName: 'balanceOf', args: [payee] })
     outcome.balances[payee] = (await Promise.all([ask('eth_getBalance', payee, head), ask('eth_call', { to: tokenAddress, data }, head)])).map(Number)
   }
-  const left = new Set(record.blocks.filter(b => outcome.chain[b.number]?.hash !== b.hash).map(b => b.hash))
+  const shown = [...record.blocks, ...record.receipts.map(r => ({ number: r.number, hash: r.block }))]
+  const left = new Set(shown.filter(b => outcome.chain[b.number]?.hash !== b.hash).map(b => b.hash))
   for (const hash of left) { // a signer's geth keeps the blocks that it has left
     const block = (await Promise.all(signers.map(from => call(from, 'eth_getBlockByHash', hash, false)))).find(Boolean)
     if (!block) continue

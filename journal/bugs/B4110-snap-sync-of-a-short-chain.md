@@ -1,6 +1,6 @@
 # B4110. `--client-sync` on a chain of 64 blocks or fewer left geth stuck
 
-**Fixed.** A new client that will not execute block 1 is given no target until the chain has 65 blocks.
+**Fixed.** A client is given no target until the chain has 65 blocks.
 
 ## How it showed
 
@@ -8,11 +8,11 @@ A tester (a model) followed the guide, and added a provider at block 35, before 
 
 ## Cause
 
-On so short a chain geth 1.17.10 has no state to fetch, but disables the one of its genesis all the same, and then executes block 1 on it. That seems to be a race: a geth inside a test got through.
+On so short a chain geth 1.17.10 has no state to fetch, but disables the one of its genesis all the same, and then executes block 1 on it. That seems to be a race: two later geths got through.
 
 ## Fix
 
-The follower first tries to replay such a chain, which a geth with `--syncmode full` accepts. Otherwise it waits, and says for what.
+The follower waits, and says for what. Replaying so short a chain was tried first, but a geth that waits for a snap sync takes block 1 and no more.
 
 ## Test
 
