@@ -150,6 +150,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [browser-verifier.md](browser-verifier.md) | Verifying reads in a browser, and why npm's ICS-23 library cannot |
 | [execution-clients.md](execution-clients.md) | Feeding a stock geth through the Engine API, and what killing it showed |
 | [a-signer-to-deploy.md](a-signer-to-deploy.md) | Having a stock geth build a group's blocks, and a storm of wallets on the shipped programs |
+| [trial-of-the-ethereum-chain.md](trial-of-the-ethereum-chain.md) | What a tester found in the EVM signer, its guide and its storm, and what held |
 | [removed-transactions.md](removed-transactions.md) | Why followers keep no transaction, and how signers offer removed ones again |
 | [trial-of-wallets.md](trial-of-wallets.md) | Wallets against real signers under reorgs, kills and full disks, and five ways to lose a payment |
 | [trial-of-operators-networks.md](trial-of-operators-networks.md) | Moves between transports with latency, wrong diagnoses, the upload cap under a herd, and the crawler |

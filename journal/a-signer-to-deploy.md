@@ -30,7 +30,7 @@ The watcher checks every block that a certificate would cover, with its lists ag
 [`storm.js`](../e2e/evm/storm.js) has 200 uneven senders, half in viem and half in ethers, send 12,000 transfers and ERC-20 calls at 500 a second. Meanwhile the leader's machine is killed, three or four blocks are unwound, the next leader's geth and the provider's are killed, and a new provider joins.
 No wallet sends a transaction again once it has a hash. Each run's record is then doctored in 17 ways, all of which the judge must notice.
 
-Of 44 runs on 3 cores, one [lost transactions](bugs/B3912-overtaken-by-over-64.md). The storm has not had 30 clean runs since that fix, so it is not in CI. `.ci/evm DIR` builds its programs, and `.ci/evm DIR storm` runs it in 45 s.
+Of 44 runs on 3 cores, one [lost transactions](bugs/B3912-overtaken-by-over-64.md). [A tester's later runs](trial-of-the-ethereum-chain.md#the-storm) say why it is not in CI. `.ci/evm DIR` builds its programs, and `.ci/evm DIR storm` runs it in 45 s.
 
 From the moment a transaction is due until an indexer has read its receipt, in ms as median and worst. Each column is one run, on 8 cores and a disk:
 

@@ -833,5 +833,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4111](B4111-a-leaders-source-that-stops.md) | A group with `--from` signed nothing while its leader's source had stopped following | fixed |
 | [B4112](B4112-a-trailing-watcher-stops.md) | `finalize --trail` stopped for good because its client had yet to see a reorg | fixed |
 | [B4113](B4113-the-inbox-takes-a-signers-memory.md) | Unfinished requests to a signer's inbox took 2 MB of its memory each | fixed |
+| [B4114](B4114-the-guide-starts-nodes-with-no-address.md) | The guide to an Ethereum chain started three nodes with no bootstrap address | fixed |
 
 <!-- end of generated text -->
