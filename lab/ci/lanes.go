@@ -68,6 +68,7 @@ func allLanes(bin string) (*lanes, error) {
 
 	err := errors.Join(l.addTests(race, "."), l.addOutside(full.program, race.program))
 	l.add(&job{name: "lint/gofmt", command: []string{".ci/formatted"}, uses: []string{"."}})
+	l.add(&job{name: "lint/python", command: []string{".ci/python"}, needs: []*job{l.install}, uses: []string{"."}})
 	for _, module := range modules {
 		err = errors.Join(err, l.addTests(full, module))
 		compiled := []*job{full.compile(module)}

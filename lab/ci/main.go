@@ -24,7 +24,7 @@ const usage = `usage: .ci/run [flags] [REGEXP...]
 
 Runs the jobs whose names match any REGEXP, or all, after the builds that they need.
 
-  lint/...             gofmt, vet and staticcheck, in every module
+  lint/...             gofmt, vet and staticcheck in every module, and flake8 and mypy
   plain/go-test        go test ./...
   full/PACKAGE/TEST    every test, marked or not, with all its seeds
   race/PACKAGE/TEST    the unmarked tests under the race detector, and the Slow ones where there are goroutines
