@@ -81,8 +81,9 @@ type Signer struct {
 	closers []io.Closer
 	metrics signerMetrics
 
-	sequencer *sequencer.Sequencer // for Run's goroutine, as is the next
+	sequencer *sequencer.Sequencer // for Run's goroutine, as are the next two
 	copied    copied
+	hasOpened bool
 	orders    chan func()
 	leading   atomic.Bool // and in step, at the last look
 	failure   atomic.Pointer[error]
@@ -211,13 +212,14 @@ func (s *Signer) open(ctx context.Context) (err error) {
 	if s.member != nil {
 		cfg.Group = s.member
 	} else {
-		cfg.Journal = filepath.Join(s.cfg.Dir, journalDir)
+		cfg.Journal, cfg.Reopened = filepath.Join(s.cfg.Dir, journalDir), s.hasOpened
 	}
 	if s.builder != nil {
 		s.builder.reached.Store(0)
 		cfg.Engine = s.builder
 	}
 	s.sequencer, err = sequencer.Open(ctx, cfg)
+	s.hasOpened = s.hasOpened || err == nil
 	return err
 }
 
@@ -246,7 +248,8 @@ func (s *Signer) sequence(ctx context.Context) error {
 		wait, err := step(ctx)
 		s.leading.Store(err == nil)
 		if s.note(ctx, err); err != nil && ctx.Err() == nil {
-			if wait = leadPeriod; s.member == nil {
+			// Beside a Conflict a lone signer stays open, for the command that ends that.
+			if wait = leadPeriod; s.member == nil && !errors.As(err, new(*sequencer.Conflict)) {
 				return err
 			}
 			_ = s.sequencer.PassLead(ctx) // if no other can lead, this one tries again

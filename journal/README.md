@@ -97,6 +97,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [trial-of-memory-and-the-record.md](trial-of-memory-and-the-record.md) | What a tester found when real nodes share memory with a growing neighbour, and when the head record is cut or harmed |
 | [trial-of-the-rules-record.md](trial-of-the-rules-record.md) | What a tester found with rival records, retired keys and revocations under load, and what held |
 | [trial-of-far-leaders-and-stolen-keys.md](trial-of-far-leaders-and-stolen-keys.md) | Why a standby may commit first, what a tester found with a stolen key, and why a near leader adds lag |
+| [second-trial-of-stolen-keys.md](second-trial-of-stolen-keys.md) | What a second tester found in those fixes, with a real watcher and the shipped signer |
 | [trial-of-the-checks.md](trial-of-the-checks.md) | What a tester found in the CI's runner and the judges, and why the simulated stalls drew other chances |
 | [liveness.md](liveness.md) | When a node refuses queries, and why blocks alone do not say how far behind it is |
 | **Disk** | |

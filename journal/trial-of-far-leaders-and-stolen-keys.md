@@ -76,4 +76,4 @@ This trial changed one test, which had required B4010's fault. It still requires
 ## Not tried
 
 The race detector found nothing, mostly before the fixes, but the slow test of random rotations ran out of time under it.
-The lead's passing among five slow members, and a far member that stays seconds behind, were not tried. Nor was a real watcher during a theft.
+The lead's passing among five slow members, and a far member that stays seconds behind, were not tried. [A second trial](second-trial-of-stolen-keys.md) had a real watcher during a theft.

@@ -212,3 +212,50 @@ func TestAGroupThatHasStoppedBesideAThiefsBranchSaysHowToCertifyItsOwn(t *testin
 		g.wantError(m.Settle(g.Context(), tip.Ref()), "force a certificate")
 	})
 }
+
+// After a cut of a few seconds a leader is elected before it has heard the others' standing again.
+func TestSilenceAmongTheMembersMakesNoneCarryOnFromAThiefsBlock(t *testing.T) {
+	for name, depth := range map[string]int{"a child of the tip": 0, "a heavier branch": 1} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+				own := []*chain.Header{a.seal(1), a.seal(1)}
+				stolen := g.foreignChild(own[1-depth], 5)
+				for _, m := range g.members {
+					m.hear([]*chain.Block{stolen})
+				}
+				_, _ = a.Extend(g.Context(), emptyDraft())
+				g.unsurveyed.Store(true)
+				for range 20 {
+					for _, m := range g.members {
+						if g.elect(m); m.leads() {
+							g.Fatal("it would build on block", m.Head().Ref())
+						}
+					}
+				}
+				g.overrule(b, stolen.Header)
+				g.elect(b)
+				if next := b.seal(1); next.ParentRef() != own[1].Ref() {
+					g.Fatal("it has signed a child of block", next.ParentRef())
+				}
+			})
+		})
+	}
+}
+
+func TestALoneSignerThatIsOpenedAgainLeavesAThiefsBlockIfItIsToldTo(t *testing.T) {
+	withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {
+		if len(g.members) > 1 {
+			return
+		}
+		tip := m.seal(2)
+		stolen := g.foreignChild(tip, 1)
+		m.hear([]*chain.Block{stolen})
+		m.cfg.Reopened = true
+		g.wantError(g.tryAgain(m), "overrule "+stolen.Header.Hash().String())
+		m.cfg.Reopened, m.cfg.Overrule = false, stolen.Header.Hash()
+		g.check(g.tryAgain(m))
+		if next := m.seal(1); next.ParentRef() != tip.Ref() {
+			g.Fatal("it has signed a child of block", next.ParentRef())
+		}
+	})
+}

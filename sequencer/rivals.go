@@ -14,7 +14,7 @@ import (
 
 // ErrNodeBehind means that the node does not have the tip of the chain, or cannot tell, so
 // that a block built now might be a rival. From Open, it is worth trying again later. From
-// Seal or Extend it is too, unless another signer has taken over: then Close, and Open again.
+// Seal or Extend it is too, unless a signer of yours has taken over: then Close, and Open again.
 // A node whose peers are gone for good needs Config.AllowIsolated.
 var ErrNodeBehind = errors.New("the sequencer's node has not caught up")
 

@@ -247,7 +247,11 @@ func (m *member) checkMistakes(ctx context.Context, status api.Status, d *journa
 			return fmt.Errorf("its certificate is for block %s, and block %s is certified already; stop the watcher, and attach a later one", certified.Block, status.Certified)
 		}
 	}
-	switch reached := max(d.Settled.Height, status.Finalized.Height, current.FinalHeight); {
+	reached := max(d.Settled.Height, status.Finalized.Height, current.FinalHeight)
+	if rekeys && certified != nil { // nodes take that certificate with the record
+		reached = max(reached, certified.Block.Height)
+	}
+	switch {
 	case r.Number <= d.Rules.Offered.Number && r.ID() != d.Rules.Offered:
 		return fmt.Errorf("the signers have refused record %s, which anybody may still publish", d.Rules.Offered)
 	case rekeys && slices.ContainsFunc(d.Rules.Retired, func(key chain.Bytes) bool { return bytes.Equal(key, r.FinalityKey) }):

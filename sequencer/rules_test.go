@@ -626,3 +626,14 @@ func TestAFailoverDoesNotWaitForANodeToTakeARotation(t *testing.T) {
 		g.wantNodesAt(heir.seal(10))
 	})
 }
+
+// Signers that have carried on from a thief's fork cannot settle the last true block.
+func TestAForcedRecordMayCallFinalWhatItsNewFinalityKeyCertifies(t *testing.T) {
+	withRules(t, func(g *fakeGroup, m *fakeMember) {
+		left := g.foreignChild(m.seal(1), 1).Header.Ref()
+		m.seal(3)
+		finalAt := func(height uint64) func(*chain.Record) { return func(r *chain.Record) { r.FinalHeight = height } }
+		g.wantRefusal(m, recordFor(1, 0, nil, finalAt(left.Height+1), finalityKey(nextFinalityKey, left)), true, "finalHeight is above")
+		g.check(m.SubmitRules(g.Context(), recordFor(2, 0, nil, finalAt(left.Height), finalityKey(nextFinalityKey, left)), true))
+	})
+}

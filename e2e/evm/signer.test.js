@@ -314,3 +314,31 @@ describe('a lone signer', () => {
     await carries(1, last + 1)
   })
 })
+
+describe('a lone signer whose key is stolen', () => {
+  onDevnet('--signers', 1)
+
+  it("stays beside the thief's blocks until it is overruled", async () => {
+    await net.kill('signer1', 'SIGTERM')
+    const [{ pid }, { command }] = [net.start('signer1'), net.processes.signer1] // for its log
+    const tip = async () => (await statusOf('node1')).head
+    await receipt(await pay())
+    process.kill(pid, 'SIGSTOP')
+    const last = await tip()
+    try {
+      net.start('thief', [...command, '--dir', at('signers/thief'), '--inbox', '127.0.0.1:0', '--metrics', '127.0.0.1:0'])
+      await until(async () => (await tip()).height > last.height + 2)
+      await net.kill('thief', 'SIGTERM')
+    } finally {
+      process.kill(pid, 'SIGCONT')
+    }
+    const stolen = await tip()
+    const refusals = () => fs.readFileSync(at('signer1.log'), 'utf8').split('tessel group overrule').length - 1
+    await until(async () => refusals() >= 2 || (await tip()).height > stolen.height + 1)
+    assert(refusals() >= 2, "it has carried on from the thief's blocks")
+    const before = await hashAt(stolen.height, net.processes.geth0.rpc)
+    await net.kill('signer1', 'SIGTERM')
+    net.start('signer1', [...command, '--overrule', stolen.hash])
+    await until(async () => ![undefined, before].includes(await hashAt(stolen.height, net.processes.geth0.rpc)))
+  })
+})

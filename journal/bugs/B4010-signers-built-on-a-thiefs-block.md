@@ -13,7 +13,7 @@ A leader adopted any chain that went on from its tip. That rule is for a new gro
 
 ## Fix
 
-A current journal that ends with its own block yields to none. [After a majority has restarted](../../docs/keys.md#revoke-a-stolen-key) the signers still cannot tell a thief's blocks from lost ones.
+A current journal that ends with its own block yields to none. [After a majority has restarted](../../docs/keys.md#revoke-a-stolen-key) the signers still cannot tell a thief's blocks from lost ones. [B4160](B4160-silence-taken-for-a-restart.md) and [B4161](B4161-lone-signer-reopened-onto-a-thief.md) were two more ways to the same fault.
 
 ## Tests
 

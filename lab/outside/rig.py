@@ -103,12 +103,11 @@ class Disk:
 
     @contextlib.contextmanager
     def hung(self) -> Iterator[None]:
-        """Every write waits meanwhile."""
-        shell(f"fsfreeze --freeze {self.path}")
-        try:
+        """Every write waits meanwhile. No signal ends such a write, so a process that outlives this one thaws the disk."""
+        script = 'mountpoint -q "$0" && fsfreeze --freeze "$0" && trap "" PIPE && { echo frozen; read -r _; fsfreeze --unfreeze "$0"; }'
+        with subprocess.Popen(["sh", "-c", script, self.path], stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True) as keeper:
+            assert keeper.stdout and keeper.stdout.readline(), self.path + " could not be frozen"
             yield
-        finally:
-            shell(f"fsfreeze --unfreeze {self.path}")
 
     def mount_again(self):
         shell(f"umount -l {self.path} && while losetup -j {self.path}.img | grep -q .; do sleep 0.1; done && mount -o loop,discard {self.path}.img {self.path}")

@@ -100,6 +100,26 @@ func (g *Group) Current() bool {
 	return needed <= 0
 }
 
+// Restarted implements journal.Log.
+func (g *Group) Restarted() bool {
+	own, _ := g.standing()
+	members, last := g.ownRoster(), []journal.Standing{own}
+	g.fitness.mu.Lock()
+	defer g.fitness.mu.Unlock()
+	for _, s := range members.voters() {
+		last = append(last, g.fitness.others[s.Member.String()].Standing)
+	}
+	needed := members.majority()
+	for _, s := range last {
+		if s.Released {
+			return true
+		} else if s.Current {
+			needed--
+		}
+	}
+	return needed > 0
+}
+
 // Released implements journal.Log.
 func (g *Group) Released() bool {
 	own, _ := g.standing()
