@@ -184,6 +184,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [limits-against-promises.md](limits-against-promises.md) | Which of the stated limits the promises allow, and which are bugs |
 | [restored-tests.md](restored-tests.md) | What became of the tests that had been weakened, and of the pages that disagreed |
 | [trial-of-the-judges.md](trial-of-the-judges.md) | How far the judges excuse a long refusal or an old date, and what a slow disk does to them |
+| [trial-of-recovery.md](trial-of-recovery.md) | Faults amid repairs on real nodes, what the matrix missed, and tests for three rules |
 | [trial-of-the-fixes.md](trial-of-the-fixes.md) | A second reading of the testers' fixes and changed tests, and the doubts that are left |
 | [bounds-on-open-stalls.md](bounds-on-open-stalls.md) | How far each simulated scenario that may fail is allowed to |
 | [review-of-tests-since-3a3940b7.md](review-of-tests-since-3a3940b7.md) | Whether each test that changed with the fixes is as strict as before |

@@ -7,7 +7,7 @@ It answered with a record of 17 fields, of which some meant something only besid
 
 ## The matrix
 
-`TestANodeRecoversFromEveryDamageAtEveryAgeOnEveryBranch` came first, and ran on the old code. It has 756 cases, on the real stores and a fake clock, and takes about 27 CPU seconds.
+`TestANodeRecoversFromEveryDamageAtEveryAgeOnEveryBranch` came first, and ran on the old code. It has 756 cases, on the real stores and a fake clock, and takes about 27 CPU seconds. [Its trial](trial-of-recovery.md) added 108.
 
 | | |
 |---|---|
@@ -59,7 +59,7 @@ The aim was a smaller package, and it was missed. Its size is in special cases. 
 | Peers' word that a block is pruned | A snapshot that should begin again soon |
 
 Three failed nothing in a run of the repair tests, which left out the long ones, those of power cuts and those of read errors. They stay, since passing tests do not show a rule about data to be idle:
-reading the state again after read errors, which the manual promises; going back to a kept state once finality has overtaken its download; and keeping a salvaged state that has just been taken back.
+reading the state again after read errors, which the manual promises; going back to a kept state once finality has overtaken its download; and keeping a salvaged state that has just been taken back. Each [has a test now](trial-of-recovery.md).
 
 [Reconciling with a peer by hashes](replacing-a-state.md#the-options) would replace several at once. It needs a new message and a new format, and cannot spare the replay of a node that has no checkpoint.
 

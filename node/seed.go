@@ -304,7 +304,7 @@ func (n *Node) load(s *seed) {
 		n.cfg.Log.Info("done with the state file", "block", s.header.Ref())
 	case s.spare:
 		n.doWithoutSeed(err)
-	case n.ctx.Err() == nil && n.peersHaveHelped(s, before):
+	case n.ctx.Err() == nil && n.peersHaveHelped(s, before), errors.Is(err, statefile.ErrPassed) && n.shareSeed():
 		n.cfg.Log.Warn("the rest of the state is left to the peers", "err", err)
 	default:
 		n.fail(err)
@@ -368,16 +368,20 @@ func (n *Node) readChunk(s *seed, part proof.Prefix) (*proof.Chunk, error) {
 		began := time.Now()
 		timer := time.AfterFunc(slowSeed-s.waited, func() {
 			s.slow.Store(true)
-			_ = n.call(func() error { // unless the node has stopped
-				if n.core.Stages.ShareSeed() {
-					n.cfg.Log.Info("the state file is still on its way, so peers are asked for the state as well")
-				}
-				return nil
-			})
+			if n.shareSeed() {
+				n.cfg.Log.Info("the state file is still on its way, so peers are asked for the state as well")
+			}
 		})
 		defer func() { timer.Stop(); s.waited += time.Since(began) }()
 	}
 	return s.ChunkAt(part)
+}
+
+// shareSeed has the peers asked beside the seed, and reports whether they may be.
+func (n *Node) shareSeed() bool {
+	var shared atomic.Bool
+	_ = n.call(func() error { shared.Store(n.core.Stages.ShareSeed()); return nil }) // unless the node has stopped
+	return shared.Load()
 }
 
 // peersHaveHelped reports that more of the state has come than a seed has brought, since a count of imported bytes.

@@ -173,3 +173,28 @@ func TestADownloadReplacesTheKeptStateOnlyOnceTheBlocksUpToItsHeadAreSound(t *te
 		})
 	}
 }
+
+// Finality rules the kept state out below its head, so the download ends at a block that the node has not checked.
+func TestANodeWithoutACheckpointGoesBackToItsKeptStateOnceFinalityOvertakesTheDownload(t *testing.T) {
+	withoutHistory(t, func(t *testing.T, n, from *node, head *block) {
+		n.mustBoot()
+		n.fetchHalf(from, head)
+		rival := n.world.grow(head.at(head.Header.Height-5), 10, muchLater)
+		final := rival.at(head.Header.Height - 3)
+		from = sourceAt(t, n.world, rival, final)
+		n.certify(final)
+		n.supply(from, rival, 3*time.Minute)
+		if n.config.Checkpoint.Height == 0 {
+			n.wantBaseZero()
+			salvagedAtHead := strings.HasSuffix(t.Name(), "head") // and so cannot leave its branch
+			if old, kept := n.state.Kept(); !kept || (old.Height == head.Header.Height) != salvagedAtHead {
+				t.Errorf("it keeps the state at %s, and is %s", old, n.Status().Reason)
+			}
+			n.firstBlock = 0
+			n.supply(from, rival, 3*time.Minute)
+			n.wantHead(rival)
+			n.certify(rival) // until which a replay of another branch replaces nothing
+		}
+		n.wantState(rival)
+	})
+}

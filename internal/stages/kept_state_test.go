@@ -2,12 +2,17 @@ package stages_test
 
 import (
 	"context"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/proof"
 )
 
 func (p planned) Salvage(ctx context.Context, height uint64, saved statedb.Blocks) (statedb.Progress, error) {
@@ -177,4 +182,26 @@ func TestAReplayFromAStateFileBelowTheBaseIsResumed(t *testing.T) {
 	if now := n.Status().Base; now != base {
 		t.Errorf("the base went from %s to %s", base, now)
 	}
+}
+
+func TestAStateIsReadAgainAfterReadErrorsWhileNoPeerSuppliesWhatTheyHid(t *testing.T) {
+	t.Parallel()
+	n, _, tip := pruned(t, 100)
+	n.stop()
+	failing, path := true, slices.Max(repairBugFiles(n, "state", ".extents"))
+	n.damaged, n.fs = true, errorfs.Wrap(n.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing && op.Kind == errorfs.OpFileReadAt && op.Path == path {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	n.mustBoot()
+	_, _ = n.state.Export(tip.ref(), proof.Prefix{}, proof.MaxChunkBytes) // which meets them, if the start has not
+	n.hear(tip, 2*time.Minute)
+	if _, missing := n.MissingState(); len(missing) == 0 {
+		t.Fatal("it lacks nothing, and is", n.Status().Reason)
+	}
+	failing = false
+	n.hear(tip, time.Minute)
+	n.wantState(tip)
 }

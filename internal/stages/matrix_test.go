@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/proof"
 )
@@ -40,7 +42,7 @@ type cell struct {
 func forEachCell(age, branch string, test func(cell)) {
 	for _, checkpoint := range []string{"none", "below", "above"} {
 		for _, kind := range []string{"pruned", "archive"} {
-			for _, damage := range []string{"none", "bucket", "value", "page", "history", "manifest", "state"} {
+			for _, damage := range []string{"none", "bucket", "value", "page", "old page", "history", "manifest", "state"} {
 				test(cell{age, branch, checkpoint, kind, damage, false})
 				test(cell{age, branch, checkpoint, kind, damage, true})
 			}
@@ -59,6 +61,11 @@ func (c cell) mustWait() bool { return c.age == "past history" && c.checkpoint =
 func (c cell) mayLoseState() bool {
 	stalled := c.age == "at the tip" && c.branch != "final" && c.checkpoint != "above"
 	return c.age == "past history" || c.damage == "state" || (c.damage == "history" && stalled)
+}
+
+// mayReplay holds where a page's keys are lost, and peers have them only after blocks that overwrite some, whose roots the node must check.
+func (c cell) mayReplay() bool {
+	return c.damage == "page" && c.kind == "pruned" && c.checkpoint == "none" && c.age == "behind"
 }
 
 // matrixChain is what the cells of one age and branch share.
@@ -116,6 +123,7 @@ type trial struct {
 	disk         *vfs.MemFS
 	final        *block
 	fetchedBytes int    // of state, in chunks
+	patchedBytes int    // and in patches
 	applied      uint64 // blocks, in the runs that have ended
 }
 
@@ -148,6 +156,9 @@ func (m *matrixChain) try(t *testing.T, c cell) {
 	}
 	if r.harm(); !c.running {
 		r.mustBoot()
+		if c.damage != "none" && c.damage != "state" && c.damage != "old page" && !r.state.FoundDamage() && r.state.Store().Scrub(t.Context()) == nil {
+			t.Error("the damage has hit nothing that is in use")
+		}
 	}
 	if r.follow(); c.mustWait() {
 		r.wantWait()
@@ -164,10 +175,16 @@ func (m *matrixChain) try(t *testing.T, c cell) {
 
 	r.applied += r.Status().Counters.BlocksApplied
 	t.Logf("it has fetched %d of %d bytes, and applied %d blocks", r.fetchedBytes, stateBytes(m.tip), r.applied)
+	if c.damage == "page" && c.kind == "pruned" { // its keys may be lost with it, and are about half of this state; see docs/limits.md
+		r.fetchedBytes -= stateBytes(m.tip) / 2
+	}
 	if r.fetchedBytes > stateBytes(m.tip)+maxBucketBytes || (c.damage == "none" && c.age != "past history" && r.fetchedBytes > 0) {
 		t.Error("it has fetched what it had")
 	}
-	if !c.mayLoseState() && (r.fetchedBytes > stateBytes(m.tip)/4 || r.applied >= matrixHead) {
+	if r.patchedBytes > 2*maxBucketBytes || (c.damage == "none" && r.patchedBytes > 0) {
+		t.Errorf("it has fetched %d bytes of patches", r.patchedBytes)
+	}
+	if !c.mayLoseState() && (r.fetchedBytes+r.patchedBytes > stateBytes(m.tip)/4 || (r.applied >= matrixHead && !c.mayReplay())) {
 		t.Error("it has not kept what was sound")
 	}
 	if c.checkpoint == "none" && !c.mustWait() {
@@ -189,6 +206,8 @@ func (r *trial) harm() {
 	case "value":
 		r.spoilOneIn(".values")
 	case "page":
+		r.spoilPage()
+	case "old page":
 		for _, suffix := range []string{".pages", ".mirror"} {
 			data, _ := r.disk.UnsafeGetFileDataBuffer(slices.Max(repairBugFiles(r.node, "state", suffix)))
 			data[len(data)/2] ^= 1
@@ -203,6 +222,25 @@ func (r *trial) harm() {
 	case "state":
 		r.loseState()
 	}
+}
+
+// spoilPage damages both copies of a page that is in use, which most of their file is not.
+func (r *trial) spoilPage() {
+	pages, _ := r.disk.UnsafeGetFileDataBuffer(slices.Max(repairBugFiles(r.node, "state", ".pages")))
+	mirror, _ := r.disk.UnsafeGetFileDataBuffer(slices.Max(repairBugFiles(r.node, "state", ".mirror")))
+	for at := len(pages) - 1; at >= 0; at -= 2000 {
+		pages[at], mirror[at] = pages[at]^1, mirror[at]^1
+		d, err := storage.OpenState(statedb.Options{FS: r.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: seeded(1)}), Dir: "state", Genesis: r.world.genesis.ref(), Inline: true})
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		found := d.FoundDamage()
+		if _ = d.Close(); found { // a damaged state may fail to save
+			return
+		}
+		pages[at], mirror[at] = pages[at]^1, mirror[at]^1
+	}
+	r.t.Fatal("no page is in use")
 }
 
 // spoilOneIn damages a value of the head that is only in one kind of file.
@@ -265,6 +303,7 @@ func (r *trial) follow() {
 				if len(chunk.Entries) > maxBucketBytes {
 					r.t.Fatalf("it wants %d bytes for a patch", len(chunk.Entries))
 				}
+				r.patchedBytes += len(chunk.Entries)
 				r.OfferPatch(stages.Part{Prefix: want.Prefix, Entries: chunk.Entries})
 			}
 		}

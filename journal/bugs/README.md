@@ -838,5 +838,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4161](B4161-lone-signer-reopened-onto-a-thief.md) | A lone `tessel-signer` carried on from a thief's blocks by itself, and its watcher made them final | fixed |
 | [B4162](B4162-revocation-needed-a-program.md) | The runbook for a stolen key could not be followed with the shipped programs | fixed |
 | [B4163](B4163-killed-check-left-a-disk-frozen.md) | A check that was killed could leave its disk frozen for good | fixed |
+| [B4180](B4180-pipe-called-damaged.md) | A node that began a download again from a pipe stopped, and called the file damaged | fixed |
 
 <!-- end of generated text -->

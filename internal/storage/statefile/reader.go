@@ -148,8 +148,11 @@ func (r *Reader) readIndex() error {
 	return nil
 }
 
+// ErrPassed means that a part is wanted again from a pipe. It says nothing against the file.
+var ErrPassed = errors.New("a part that has been read is needed again, and a pipe can be read only once")
+
 // ChunkAt returns the chunk in which a subtree begins. The caller must verify it. Reading is
-// quickest in path order, and no other order is possible from a pipe.
+// quickest in path order, and any other order fails with ErrPassed for a pipe.
 func (r *Reader) ChunkAt(p proof.Prefix) (*proof.Chunk, error) {
 	if i := sort.Search(len(r.index), func(i int) bool { return r.index[i].Bits > p.Bits }); i > 0 {
 		from := r.index[i-1]
@@ -157,6 +160,11 @@ func (r *Reader) ChunkAt(p proof.Prefix) (*proof.Chunk, error) {
 			from = r.next
 		}
 		r.in.seek(int64(from.Offset))
+	} else if r.in.offset > r.first && (p.Bits < r.next.Bits || r.next.Bits == 0) { // which is zero after the last chunk
+		if r.in.isPipe() {
+			return nil, r.explain(ErrPassed)
+		}
+		r.in.seek(r.first)
 	}
 	for first := p.First(); ; {
 		record, err := r.readRecord()
@@ -178,7 +186,7 @@ func (r *Reader) ChunkAt(p proof.Prefix) (*proof.Chunk, error) {
 // Verify reads every chunk, checks it against Root, and goes back to the first. It reports false with no error
 // if wanted does so before the end, and for a pipe, which could not be read again.
 func (r *Reader) Verify(wanted func() bool) (whole bool, _ error) {
-	if local, ok := r.in.source.(*localFile); ok && !local.regular {
+	if r.in.isPipe() {
 		return false, nil
 	}
 	rewind := func() { r.in.seek(r.first); r.next = mark{} }

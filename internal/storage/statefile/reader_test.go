@@ -18,6 +18,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/internal/util/testport"
+	"github.com/tessel-network/tessel/proof"
 )
 
 func TestAHarmedFileGivesAnErrorOrTheRightState(t *testing.T) {
@@ -211,5 +212,35 @@ func TestAnErrorLeavesOutTheSecretsOfAURL(t *testing.T) {
 	_, absent := Open(t.Context(), strings.Replace(signed, server.Listener.Addr().String(), testport.Address(t), 1), nil)
 	if refused == nil || absent == nil || !strings.Contains(refused.Error(), "404") || strings.Contains(refused.Error()+absent.Error(), "secret") {
 		t.Fatal(refused, absent)
+	}
+}
+
+func TestAPartThatIsWantedAgainIsReadAgainOrBlamesThePipe(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("a pipe has no path there")
+	}
+	path, file := mustBuild(t, strings.Join(linesOf(someState(400)), ""), tight)
+	noRanges := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write(file) }))
+	defer noRanges.Close()
+	for _, reached := range []uint64{0, 1 << 63, 1<<64 - 1} {
+		out, in, err := os.Pipe()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer out.Close()
+		go func() { in.Write(file); in.Close() }()
+		for location, want := range map[string]error{path: nil, noRanges.URL: nil, fmt.Sprint("/dev/fd/", out.Fd()): ErrPassed} {
+			r, err := Open(t.Context(), location, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _, err = r.ChunkAt(proof.Prefix{Bits: reached, Len: 64}); err != nil {
+				t.Fatal(err)
+			}
+			c, err := r.ChunkAt(proof.Prefix{})
+			if r.Close(); !errors.Is(err, want) || (err == nil && (c.Prefix.Bits != 0 || c.Verify(r.Root) != nil)) {
+				t.Errorf("%s, after %x: %v", location, reached, err)
+			}
+		}
 	}
 }

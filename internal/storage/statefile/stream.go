@@ -61,6 +61,12 @@ func openStream(ctx context.Context, location string, client *http.Client) (*str
 
 func (s *stream) canSeek() bool { return s.size >= 0 }
 
+// isPipe reports that not even its start can be read again.
+func (s *stream) isPipe() bool {
+	local, ok := s.source.(*localFile)
+	return ok && !local.regular
+}
+
 func (s *stream) seek(offset int64) { s.offset = offset }
 
 func (s *stream) Read(b []byte) (int, error) {
