@@ -32,7 +32,7 @@ A file given as `--dir` ended the signer with 1 and no name. It now gives 78, as
 ## The storm
 
 With geth's default pool, often two storms at once on the three cores, 7 of the first 11 runs were clean, at 126 to 334 a second. The other four failed for a fault of the test, below, and none lost a transaction.
-It has not had 30 clean runs since that was mended, so it is not in CI.
+Since that was mended, 16 of 16 have been clean, at 204 to 361 a second, and so short of the 500 that was offered. CI asks for 30, so it is not there yet: add its name to `addEVM` in `lab/ci/lanes.go`.
 
 The test was changed in three ways. No rate, time, seed or limit was, except that a refused unwind has three tries where it had two.
 
