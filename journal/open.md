@@ -19,7 +19,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
 | [B38](bugs/B38-thin-uplinks.md) | Among hundreds of nodes whose uplinks have under three times the rate of a chain of blocks of 10 to 50 KB, nearly all can be 10 to 40 s behind for minutes after a cold start. A hundred such nodes keep up. Uplinks of over three times what the relay takes avoid it. | partly open | 5: P42 |
-| [B39](bugs/B39-sites.md) | A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and with large blocks even a small site may need 100 s. Allow each node 200 kbit/s of the link, beside five copies of the chain. | partly open | 5: P42 |
+| [B39](bugs/B39-sites.md) | A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and with large blocks even a small site may not be live after 100 s. Allow each node 200 kbit/s of the link, beside five copies of the chain. | partly open | 5: P42 |
 | [B40](bugs/B40-runs-of-large-blocks.md) | While a run of large blocks exceeds the links or nearly fills them, nodes are up to 6 s behind, and a few are 9 s behind and refuse some queries. Size links for the runs, and not for the mean. | partly open | 5: P42 |
 | [B41](bugs/B41-no-udp.md) | A node without UDP whose uplink narrows to 0.3 Mbit/s is sometimes 8 s behind for a while. With runs of large blocks and only far peers, one is 6 to 9 s behind in each run. A steady 1 Mbit/s up and a near peer avoid it. | partly open | 5: P42 |
 | [B140](bugs/B140-room-for-answers.md) | About 45 hostile peers that take an answer and then stop reading can hold a server's other peers to about 256 KiB a round trip, which beyond 300 ms is less than full blocks need. Have nearer suppliers, or several. | partly open | 5: P42, P83 |
@@ -40,6 +40,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1325](bugs/B1325-real-costs.md) | A node with a slow disk and a thin link, or with a very slow disk, catches up late. | partly open | 5: P41, P42 |
 | [B1501](bugs/B1501-thin-publisher-answers-nobody.md) | Behind a publisher with about 500 kbit/s up, about one new network in twelve has nodes that are up to 18 s behind. | partly open | 5: P41 |
 | [B1880](bugs/B1880-full-block-outlasts-its-chunks.md) | A block or a run that takes over 20 s to leave a thin publisher, or over 8 s without UDP, can keep all nodes behind for a minute or two. | partly open | 5: P42 |
+| [B4074](bugs/B4074-a-thin-link-wins-a-trial-of-tcp.md) | A node with only 1.5 times the chain's rate, among peers that hold answers back, can move most of its peers to TCP for no gain, and is then up to 20 s behind for minutes. A wider link should avoid it. | open | 5: P42 |
 
 **These pass a bound, refuse without need, or break a lesser promise.**
 

@@ -1,6 +1,6 @@
 # B39. Nodes that share one narrow link fell behind together, and stayed there
 
-**Partly open.** A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and with large blocks even a small site may need 100 s. Allow each node 200 kbit/s of the link, beside five copies of the chain.
+**Partly open.** A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and with large blocks even a small site may not be live after 100 s. Allow each node 200 kbit/s of the link, beside five copies of the chain.
 
 Kind: behind. Promise: 5: P42.
 
@@ -10,6 +10,8 @@ With large blocks, even a small site [may not be live 100 s after a cold start](
 
 At `28fb20fa`, `crowded-site` refused for over half of its last minute in [4 of 9 simulated draws](../bounds-on-open-stalls.md). A later build did in [11 of 12](../trial-of-the-checks.md), which looked like a regression.
 On fresh draws, takes 10 to 16, `28fb20fa` did in three of seven and `1757ca8f` in two. So there is no sign that it has got worse: each is late in about half of all draws.
+
+With [B4070](B4070-a-site-fetches-every-block-many-times.md)'s fix, it was in time in four of takes 0 to 7 at `d189e28a`, which is no gain. In the others it was never live, and at most 39 s behind.
 
 The later fixes of [B200](B200-thin-bootstraps.md) and B997 seem to help. With both, the last node of `crowded-site` was live after 67 and 97 s in two simulated draws. With neither, 43 nodes never were, in two draws; in a third, on a slightly earlier build, it took 74 s.
 
@@ -56,7 +58,9 @@ So `site.queue` stayed at zero, and each node fetched its own copy of the backlo
 **That rule is the best lead, but is not in the product.** Two in five of a late node's far peers could then feign a shared link, where it now takes three in four. Thin networks would probably see false sites more often too, which was not measured.
 Left to try: keep the quartile, but count only the peers that are sending chunks or answers. Visiting the bootstraps every 5 s while alone changed nothing in takes 0 and 1.
 
-**World 8400094,** whose site never went live, is [B4070](B4070-a-site-fetches-every-block-many-times.md). A toll on at most 64 KB of a block had not cured it, and nor had one request across the link at a time.
+**World 8400094,** whose site never went live, is partly [B4070](B4070-a-site-fetches-every-block-many-times.md). With that fix, its last node arrived after 92 s in one draw of three. In another one node was still not live after 103 s, and in the third none was.
+In a trace, 50 to 118 requests were still open across the link. Several nodes rank first or second at a time, and those withdraw nothing. Each keeps up to five answers open, at 1 to 9 KB/s.
+Left to try: they too keep only one, and begin it again once the link has cleared. A toll on at most 64 KB of a block had not cured it, and nor had one request across the link at a time.
 
 ## Tests
 

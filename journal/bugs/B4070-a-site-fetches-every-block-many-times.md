@@ -1,6 +1,6 @@
 # B4070. A site that started into large blocks fetched each many times over, and never went live
 
-**Fixed.** Nodes that should leave a shared link to others withdraw the answers that crawl across it.
+**Fixed.** World 8400094 [still has other faults](B39-sites.md). Nodes that should leave a shared link to others withdraw the answers that crawl across it.
 
 ## How it showed
 
@@ -34,6 +34,8 @@ The long [toll](B39-sites.md) had been suspected, but the link was not idle. Aft
 | **30 s** | 7, 7, 5, 10, 6 |
 | 10 s, and only mates that have supplied chunks are ranked | 7, 8, 7, 9, 9 |
 | 30 s, and the same | 7, 8, 7, 9, 8 |
+
+**The whole world is much slower than that.** In two draws of three nearly all of its site arrived, after up to 100 s, and in the third none did. That is open, as [B39](B39-sites.md#attempts-at-96fdad9a).
 
 The wait itself still grows with a block's size. It is bounded by the turns, which begin after a minute and twice the toll.
 

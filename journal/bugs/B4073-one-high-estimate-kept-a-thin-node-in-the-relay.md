@@ -11,7 +11,7 @@ At `83e6ae3e`, `fetch.TestDrippersKeepNoThinNodeBehindForAMinuteAndAHalf` failed
 A node on 125 KB/s was gaining by fetching alone. The transport put its link at 188 or 219 for a moment, and that figure does not fall while the node only fetches.
 So it seemed to have [levelled off](B1268-every-path-thin.md) on a link with room. It went back to the relay, and for a minute nothing could take it out, though the link was full and hardly a block came.
 
-Both rules are older than `1757ca8f`, at which the test passed. Other changes had drawn its chances anew.
+Both rules are older than `1757ca8f`, at which the test passed. What has made such estimates common is probably [B4074](B4074-a-thin-link-wins-a-trial-of-tcp.md).
 
 ## Fix
 
@@ -20,6 +20,12 @@ Both rules are older than `1757ca8f`, at which the test passed. Other changes ha
 ## Tests
 
 That test, unchanged. Two of its thirteen seeds now miss the limit of 6 s, each by about a second. That is [B240](B240-drippers-on-a-thin-link.md).
+
+| Fresh seeds 5001 to 5020 | Miss the limit | The worst |
+|---|--:|---|
+| `1757ca8f` | 2 | 8.1 s |
+| `83e6ae3e` | 6 | all six still lacked blocks at the end |
+| With the fix | 5 | 10.1 s |
 
 ## Cost
 

@@ -826,6 +826,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4071](B4071-too-few-streams-for-a-heavy-chain.md) | A node without UDP had too few paths for a heavy chain, and looked for no more | fixed |
 | [B4072](B4072-small-blocks-had-no-spare.md) | Each lost packet of a small block held up all the nodes below it | fixed |
 | [B4073](B4073-one-high-estimate-kept-a-thin-node-in-the-relay.md) | One estimate that was too high kept a thin node in the relay for a minute | fixed |
+| [B4074](B4074-a-thin-link-wins-a-trial-of-tcp.md) | A thin link that had been idle passes for one that polices UDP | open |
 | [B4090](B4090-restart-ignores-the-state-file.md) | A stranded download was never begun again while `--snapshot` was given | fixed |
 | [B4091](B4091-early-download-without-rest.md) | Peers that sent each block at the last moment had a node fetch states without rest | fixed |
 | [B4092](B4092-restart-idles-and-fetches-again.md) | A node that was restarted amid a skip idled for 30 s, and fetched saved parts again | fixed |

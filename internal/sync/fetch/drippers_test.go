@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/lab/report"
 	"github.com/tessel-network/tessel/lab/scenario"
@@ -12,10 +13,7 @@ import (
 	"github.com/tessel-network/tessel/lab/steady"
 )
 
-// A case of TestOneAndAHalfTimesTheChainsRateKeepsANodeAtTheTip, on more seeds. About one in
-// fifteen fails, and any change of policy draws them anew.
-func TestDrippersKeepNoThinNodeBehindForAMinuteAndAHalf(t *testing.T) {
-	testmark.Long(t)
+func amongDrippers(t *testing.T) *scenario.Scenario {
 	s, err := scenario.Parse([]byte(`
 warmup: 20s
 blocks: 90
@@ -28,6 +26,14 @@ limits: [{metric: tip_lag_ms.max, max: 6000, group: thin, from: 80s}]`))
 	if err != nil {
 		t.Fatal(err)
 	}
+	return s
+}
+
+// A case of TestOneAndAHalfTimesTheChainsRateKeepsANodeAtTheTip, on more seeds. About one in
+// fifteen fails, and any change of policy draws them anew.
+func TestDrippersKeepNoThinNodeBehindForAMinuteAndAHalf(t *testing.T) {
+	testmark.Long(t)
+	s := amongDrippers(t)
 	var late []error
 	t.Run("mostly", func(t *testing.T) {
 		for _, seed := range []uint64{117, 215, 238, 244, 23, 6, 40, 47, 53, 55, 96, 1067, 1070} {
@@ -52,4 +58,20 @@ limits: [{metric: tip_lag_ms.max, max: 6000, group: thin, from: 80s}]`))
 			t.Error(late)
 		}
 	})
+}
+
+// About one seed in ten shows it, and any change of policy draws them anew.
+func TestAThinLinkThatIdlesAmongDrippersIsNotTakenForOneThatPolicesUDP(t *testing.T) {
+	testmark.KnownRace(t, "B4074")
+	for _, seed := range []uint64{5001, 5008} {
+		distrusted := false
+		watch := func(_ time.Duration, cores []*core.Core) {
+			for _, c := range cores {
+				distrusted = distrusted || (c != nil && c.Peers.Status().DistrustsUDP)
+			}
+		}
+		if _, err := sim.Run(t.Context(), amongDrippers(t).Plan(seed), sim.Options{Watch: watch}); err != nil || distrusted {
+			t.Errorf("seed %d: a node distrusted UDP: %v; error: %v", seed, distrusted, err)
+		}
+	}
 }
