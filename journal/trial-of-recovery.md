@@ -44,7 +44,18 @@ Beginning a download again from a pipe was [B4180](bugs/B4180-pipe-called-damage
 The split of `finality.Tracker` and the merging of the stages' packages only move and rename. `machine.Timers` differs from the `db` tools' old queue only in that a negative delay cannot set the clock back.
 The loop that it removed from `own_delay_test.go` did nothing, as overdue timers ran at the present time anyway.
 
+## An early download on a slow disk
+
+Three real nodes with the race detector and a state of 30 MB came back to a peer that lacked their next block. Each was run once, and then had every key right.
+
+| Its disk | At the tip after |
+|---|---|
+| Syncs of 0.5 s | 40 s, with 31 MB received |
+| Frozen for 25 s as the download began | 37 s, with 32 MB |
+| The same, and then a power cut | 68 s, with 18 MB after the cut |
+
+By the code, a save holds the lock that the next chunk needs, and that chunk holds the queue that applies blocks. So a block that comes after all can wait for one save.
+
 ## Not tried
 
-An early download on a slow disk was only read. Its save holds the lock that its next chunk needs, and that chunk holds the queue that applies blocks, so a block can wait for one save.
-Nor were large states tried, or older releases.
+That wait, large states, and older releases.
