@@ -4,6 +4,7 @@ and readers of values, proofs, history, scans and changes, while nodes are kille
     python3 store_storm.py PROGRAM --seed 1 --seconds 300 [--moved] [--release OLD_PROGRAM] [--faults kill,cut]
 """
 import argparse, contextlib, gc, glob, itertools, json, os, random, re, shutil, signal, subprocess, sys, tempfile, threading, time
+from typing import Any
 
 import model, rig
 from rig import GONE, NOT_LIVE, PRUNED, UNKNOWN, Refused, background, counts, hexed, say, shell, unhex, violation
@@ -159,6 +160,12 @@ class Chain(rig.Net):
                 for old in list(self.signer.blocks.values()):
                     if old.height < top.height - max(self.args.histories) - 30:
                         old.tree, old.keys = False, []
+
+
+def is_lawful(refusal: dict[str, Any]) -> bool:
+    """Whether a node may refuse to save its state. A kill before its first checkpoint leaves it only the empty one, whatever it has reported."""
+    has_none = "no final state yet" in refusal["error"] and 0 in (refusal["state"], refusal["final"])
+    return not refusal["left a file"] and (refusal["damaged"] or has_none)
 
 
 class Victim(rig.Node):
@@ -355,14 +362,26 @@ class Victim(rig.Node):
         self.forget()
         self.damaged = self.harmed = False
 
+    def holdings(self) -> dict[str, Any]:
+        """The heights of its state and of its finality, as it reports them, or as its disk has them if it is stopped. One that will not say is excused nothing."""
+        with contextlib.suppress(ValueError, Refused, *GONE):
+            if self.up():
+                s = self.started_status()
+                return {"state": s["head"]["height"], "final": s["finalized"]["height"]}
+            s = json.loads(self.db("stats", "--json")[1])
+            return {"state": s["state"]["height"], "final": s["lastFinal"]}
+        return {"state": None, "final": None}
+
     def save(self, r):
         """Saves its state, and has a new node start from that."""
-        path, life = os.path.join(self.net.dir, self.name + ".state"), self.life
+        path = os.path.join(self.net.dir, self.name + ".state")
+        held = self.holdings()
         done = subprocess.run([self.program, "snapshot", "save", "--datadir", self.dir, path], capture_output=True, text=True)
         if done.returncode:
             counts["saves refused"] += 1
-            if not self.damaged or os.path.exists(path):
-                violation("P95 save failed", self.name, self.up(), done.stderr)
+            say(self.name, "refuses to save", json.dumps(refusal := held | {"error": done.stderr, "damaged": self.damaged, "left a file": os.path.exists(path)}))
+            if not is_lawful(refusal):
+                violation("P95 save failed", self.name, refusal)
             return
         counts["saves"] += 1
         self.stop()

@@ -13,14 +13,17 @@ import (
 )
 
 // ErrNoFinalState means that a node has no state yet of which it knows that it is final.
-var ErrNoFinalState = errors.New("the node has no final state yet; let it run until it reports a finalized block")
+var ErrNoFinalState = errors.New("the node has no final state yet; let it run until it reports a finalized block, and save while it runs or after a clean stop")
 
 // WithFinalState lends use the state at the highest final block that is on disk. It changes nothing, and needs no Genesis.
 // It returns the height that the node had finalized, which is higher if a crash has left blocks to be applied again.
 func WithFinalState(o Options, use func(at *chain.Header, read func(proof.Prefix) (*proof.Chunk, error)) error) (finalized uint64, _ error) {
-	origin := statedb.GenesisOf(o.FS, o.StateDir)
-	if origin == (chain.Hash{}) {
+	origin, readable := statedb.GenesisOf(o.FS, o.StateDir)
+	if !readable {
 		return 0, fmt.Errorf("%s has no state that this version can read; check --datadir, or start the node once", o.StateDir)
+	}
+	if origin == (chain.Hash{}) {
+		return 0, ErrNoFinalState
 	}
 	o.ReadOnly = true
 	d, err := openChain(context.Background(), o, chain.Ref{Hash: origin}) // a reader migrates nothing

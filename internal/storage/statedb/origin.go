@@ -6,10 +6,10 @@ import (
 	"github.com/tessel-network/tessel/chain"
 )
 
-// GenesisOf is the hash in the Options.Genesis that a directory was made with, or zero if it cannot tell.
-func GenesisOf(fs vfs.FS, dir string) chain.Hash {
+// GenesisOf is the hash in the Options.Genesis that a directory was made with. It is zero until the first checkpoint.
+func GenesisOf(fs vfs.FS, dir string) (_ chain.Hash, readable bool) {
 	for _, m := range (directory{fs, dir}).soundManifests() {
-		return m.Genesis
+		return m.Genesis, true
 	}
-	return chain.Hash{}
+	return chain.Hash{}, false
 }
