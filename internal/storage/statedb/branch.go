@@ -106,5 +106,6 @@ func (b *Branch) Discard() {
 	if b.last != nil {
 		b.last = nil
 		b.writer.versions.release(b.pin)
+		b.writer.branchEnded.Store(true)
 	}
 }

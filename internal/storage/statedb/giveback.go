@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// This file returns memory to the system when the grant falls. Storing pages is not enough for that, since a slab
+// This file returns memory to the system when the grant falls, and after a deep reorg. Storing pages is not enough for that, since a slab
 // goes only when it is empty, and every slab has some nodes that stay. See journal/default-memory.md.
 
 // grantInterval is how often the grant is asked for while no block comes.
@@ -22,12 +22,14 @@ func (u *upkeep) watchGrant(ctx context.Context) {
 }
 
 // giveBack cuts a heap that has outgrown a fallen grant to a part of that. What others have pinned is left for the next call.
+// One that a branch has swollen gets a single try, since patches keep its last slabs in use for a long time.
 func (w *writer) giveBack() error {
 	if w.mu.TryLock() { // or else the change under way will ask
 		w.budget.follow(w.tip().totals, w.heap)
 		w.mu.Unlock()
 	}
-	if !w.budget.hasFallenBelow(w.heap.bytes()) {
+	held, granted := w.heap.bytes(), w.budget.bytes()
+	if swollen := w.branchEnded.Swap(false) && held > granted+granted/8; !swollen && !w.budget.hasFallenBelow(held) {
 		return nil
 	}
 	err := w.rehouse(func(head *version) (*version, error) {

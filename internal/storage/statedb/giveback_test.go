@@ -89,3 +89,24 @@ func TestGivingMemoryBackAmidBlocksReorgsAndCheckpointsChangesNoRoot(t *testing.
 	}
 	must(t, errors.Join(s.Scrub(t.Context()), s.Damage(), s.Close(), source.Close()))
 }
+
+func TestTheMemoryThatADeepReorgTookIsGivenBackThoughNoBlockComes(t *testing.T) {
+	testmark.Slow(t)
+	const memory, depth = 4 << 20, 60
+	l := smallPages
+	l.minSweepPerLeaf, l.maxSweepPerLeaf = 128, 410
+	s, err := open(tinyOptions(vfs.NewMem(), memory), l)
+	must(t, err)
+	workload := refchain.New(1, refchain.Reference)
+	s.Finalize(8)
+	produceSome(t, s, &workload, 8, 20000)
+	blocks := produceSome(t, s, &workload, depth, 1000)
+	b, err := s.Fork(s.Head().Height - depth)
+	must(t, err)
+	must(t, errors.Join(b.Apply(t.Context(), Each(blocks...)), b.Commit()))
+	swollen := s.Stats().HeapBytes
+	if must(t, s.writer.giveBack()); swollen < memory+memory/4 || s.Stats().HeapBytes > memory {
+		t.Errorf("of %d bytes, the heap had %d after the reorg, and has %d", memory, swollen, s.Stats().HeapBytes)
+	}
+	must(t, errors.Join(s.Scrub(t.Context()), s.Unwind(s.Head().Height-3), s.Close()))
+}

@@ -32,6 +32,7 @@ type writer struct {
 	sweeping       atomic.Pointer[sweep] // the step that is under way beside the lock
 	sweepers       *workers              // only that step uses them
 	tidiedDraft    atomic.Bool           // upkeep has come after the next block had been begun
+	branchEnded    atomic.Bool           // since giveBack last looked
 	workedBytes    atomic.Int64          // see Store.Work
 	growthBytes    atomic.Int64          // of the extents, for each block of the last Apply
 
