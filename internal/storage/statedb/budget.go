@@ -137,11 +137,12 @@ func (b budget) sweepPerLeaf(root totals) int64 {
 	return min(max(root.extentBytes/(2*room+1), b.minSweepPerLeaf), b.maxSweepPerLeaf)
 }
 
-func (b budget) patching(v *version) patching {
-	switch {
+// patching spares a backlog garbage and time. At the tip patches gain no time, so they are made only if their memory costs no sweeping.
+func (b budget) patching(v *version, backlog bool) patching {
+	switch pace := b.sweepPerLeaf(v.totals); {
 	case v.isBranch:
 		return longPatches
-	case b.sweepPerLeaf(v.totals) < b.maxSweepPerLeaf/4*3:
+	case pace == b.minSweepPerLeaf || backlog && pace < b.maxSweepPerLeaf/4*3:
 		return shortPatches
 	}
 	return noPatches

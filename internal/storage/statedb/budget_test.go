@@ -211,3 +211,13 @@ func TestAHeapThatIsFullWaitsForItsCollectorAndDoesNotGrow(t *testing.T) {
 		}
 	})
 }
+
+func TestTheTipMakesPatchesOnlyWhileTheirMemoryCostsNoSweeping(t *testing.T) {
+	state := &version{totals: totals{extentBytes: 6 << 30, memoryBytes: 48 << 20}}
+	for memory, want := range map[int][2]patching{1 << 30: {shortPatches, shortPatches}, 240 << 20: {noPatches, shortPatches}, 100 << 20: {noPatches, noPatches}} {
+		b := newBudget(&defaultLimits, Options{MemoryBytes: memory})
+		if got := [2]patching{b.patching(state, false), b.patching(state, true)}; got != want {
+			t.Errorf("with %d bytes, the tip and a backlog have %v, and not %v", memory, got, want)
+		}
+	}
+}

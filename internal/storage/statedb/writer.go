@@ -124,7 +124,7 @@ func (w *writer) suit(root totals) {
 func (w *writer) newPass(v *version, height uint64, sources [][]byte) *pass {
 	return &pass{
 		trees: w.trees, workers: w.workers, times: &w.times, sources: sources, height: height,
-		bucketBytes: w.budget.bucketLimit(v.totals), patches: w.budget.patching(v), storeCopies: v.isBranch && w.heap.liveBytes.Load() > w.budget.branchBytes(),
+		bucketBytes: w.budget.bucketLimit(v.totals), patches: w.budget.patching(v, w.backlog), storeCopies: v.isBranch && w.heap.liveBytes.Load() > w.budget.branchBytes(),
 	}
 }
 
