@@ -38,6 +38,7 @@ Under `perf`, making pages fell from 5.9 ms a block to 2.4. Two pairs of trials 
 **All the tree's lines now come to about 10 ms of 80**, and some of those are reads that any tree makes. So the 25 ms were a wrong guess: the prototype is cheap because its buckets hold hashes and no entries, and it has no history.
 
 The tree's share rose from 3/4 to 13/16, which pays for the patches but for 0.3 MB of sweeping. A tree that hardly fits makes none.
+[A later trial](trial-of-patched-pages.md#do-patches-pay) found that they cost the tip of a large state more writing and saved it no time, so that makes none either.
 
 ## The heap
 

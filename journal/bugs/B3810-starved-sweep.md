@@ -27,7 +27,7 @@ A whole node with 340 MB of state, 0.88 cores and syncs of 20 ms took 2,009 to 4
 ## Fix
 
 A step of a small state is what two full blocks make due, and the next is late once as much again is. Leaves that come during a step are applied to its pages as ordinary edits, which reads only the buckets that were cut differently.
-Blocks wait for checkpoints only after a gigabyte of writing, or an eighth of the free disk. The bound on what a restart replays is the same.
+Blocks wait for checkpoints only after a gigabyte of writing, or an eighth of the free disk. A small state's restart can then [replay five times as much](../trial-of-patched-pages.md#what-was-tried), or about 5 s.
 
 ## Test
 

@@ -835,6 +835,8 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4112](B4112-a-trailing-watcher-stops.md) | `finalize --trail` stopped for good because its client had yet to see a reorg | fixed |
 | [B4113](B4113-the-inbox-takes-a-signers-memory.md) | Unfinished requests to a signer's inbox took 2 MB of its memory each | fixed |
 | [B4114](B4114-the-guide-starts-nodes-with-no-address.md) | The guide to an Ethereum chain started three nodes with no bootstrap address | fixed |
+| [B4140](B4140-save-blames-the-directory.md) | A save after an early kill blamed the directory | fixed |
+| [B4141](B4141-heap-stays-swollen-after-a-reorg.md) | The state's heap stayed over its share long after a deep reorg | fixed |
 | [B4160](B4160-silence-taken-for-a-restart.md) | After a cut of a few seconds, running signers carried on from a thief's blocks | fixed |
 | [B4161](B4161-lone-signer-reopened-onto-a-thief.md) | A lone `tessel-signer` carried on from a thief's blocks by itself, and its watcher made them final | fixed |
 | [B4162](B4162-revocation-needed-a-program.md) | The runbook for a stolen key could not be followed with the shipped programs | fixed |

@@ -20,7 +20,7 @@
 // leaves fit in memory (budget.go). Like all upkeep, it leaves the disk to blocks (precedence.go).
 //
 // Pages and the inner nodes above them are in memory, and are copied on write, so a version of the state is a
-// pointer. Views, branches, speculation and a checkpoint each hold their own. Most writes copy only a small patch of their page (patch.go).
+// pointer. Views, branches, speculation and a checkpoint each hold their own. Where memory allows, most writes copy only a patch of their page (patch.go).
 // What does not fit in memory is stored in the page log, and written through (node.go).
 // The store collects their garbage itself (heap.go).
 //
