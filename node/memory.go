@@ -14,7 +14,7 @@ import (
 	"github.com/tessel-network/tessel/internal/ops/monitor"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
-	"github.com/tessel-network/tessel/internal/util/sysmem"
+	"github.com/tessel-network/tessel/internal/util/sysres"
 )
 
 // This file fits the memory budget to the machine and to the state. See journal/default-memory.md.
@@ -40,11 +40,11 @@ func usableBytes(limit int64) int64 {
 	return limit - max(marginBytes, min(limit/3, usualSpareBytes), limit/16)
 }
 
-func (c *Config) readMemory() sysmem.Reading {
+func (c *Config) readMemory() sysres.Reading {
 	if read := seams.Of(c).Memory; read != nil {
 		return read()
 	}
-	return sysmem.Read(os.DirFS("/"))
+	return sysres.Read(os.DirFS("/"))
 }
 
 // fitMemory lowers the budget if a container allows too few bytes for it, and
@@ -75,7 +75,7 @@ func (c *Config) pageCacheBytes(system int64) int64 {
 // fairShare is the largest budget that a reading allows, or zero if it says nothing. Of the machine and of each
 // cgroup, the node gets the same share of what is usable as it has of what is in use. So the budgets of any number
 // of nodes fit together, though none knows of the others. At least claimedBytes count as in use.
-func fairShare(r sysmem.Reading, claimedBytes int64) int64 {
+func fairShare(r sysres.Reading, claimedBytes int64) int64 {
 	if r.Machine.Limit == 0 {
 		return 0
 	}
@@ -96,7 +96,7 @@ type stateMemory struct {
 	demand    statedb.Demand // the last
 	granted   int64
 	mostGrown int64
-	reading   sysmem.Reading
+	reading   sysres.Reading
 	readAt    time.Time
 	heldThen  int64
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
-	"github.com/tessel-network/tessel/internal/util/sysmem"
+	"github.com/tessel-network/tessel/internal/util/sysres"
 	"github.com/tessel-network/tessel/internal/util/unixsock"
 	"github.com/tessel-network/tessel/internal/util/version"
 )
@@ -139,7 +139,7 @@ func (n *Node) startMonitor() (err error) {
 		Genesis:     n.cfg.Genesis.Block().Header,
 		Port:        self.At.Port(),
 		Advertised:  advertised.Addr(),
-		ReadCPU:     func() sysmem.CPU { return sysmem.ReadCPU(os.DirFS("/")) },
+		ReadCPU:     func() sysres.CPU { return sysres.ReadCPU(os.DirFS("/")) },
 		Contacts:    len(n.cfg.Bootstrap) + len(n.cfg.Pinned),
 		Archive:     n.archive,
 		UploadLimit: n.cfg.UploadBytesPerSecond,

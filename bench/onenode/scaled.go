@@ -15,7 +15,7 @@ import (
 	"github.com/tessel-network/tessel/bench/diskuse"
 	"github.com/tessel-network/tessel/internal/seams"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
-	"github.com/tessel-network/tessel/internal/util/sysmem"
+	"github.com/tessel-network/tessel/internal/util/sysres"
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/node"
 )
@@ -86,9 +86,9 @@ func (c *scaledCommand) Run() error {
 	}
 }
 
-func (c *scaledCommand) readMemory() sysmem.Reading {
-	own := sysmem.Read(os.DirFS("/")).Own + c.unheld.Load()
-	return sysmem.Reading{Own: own, Machine: sysmem.Pool{Limit: int64(c.MachineGB * 1e9), Used: own + systemBytes}}
+func (c *scaledCommand) readMemory() sysres.Reading {
+	own := sysres.Read(os.DirFS("/")).Own + c.unheld.Load()
+	return sysres.Reading{Own: own, Machine: sysres.Pool{Limit: int64(c.MachineGB * 1e9), Used: own + systemBytes}}
 }
 
 // scaleState follows the state's growth, since ten minutes of the peak add a third to a small one and nothing to a large one.

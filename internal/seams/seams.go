@@ -14,7 +14,7 @@ import (
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
-	"github.com/tessel-network/tessel/internal/util/sysmem"
+	"github.com/tessel-network/tessel/internal/util/sysres"
 )
 
 // Seams replace what the node takes from the world. The lab brings faults,
@@ -32,7 +32,7 @@ type Seams struct {
 	Policies func(*core.Config, *p2p.Network)
 	// Memory reads how much the machine has, and State has the last word on the state's options.
 	// With both, a small state can stand for a large one.
-	Memory func() sysmem.Reading
+	Memory func() sysres.Reading
 	State  func(*statedb.Options)
 	// Resolver looks up the DNS names of bootstraps and pinned peers.
 	Resolver Resolver

@@ -24,7 +24,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages"
 	"github.com/tessel-network/tessel/internal/sync/fetch"
 	"github.com/tessel-network/tessel/internal/sync/serve"
-	"github.com/tessel-network/tessel/internal/util/sysmem"
+	"github.com/tessel-network/tessel/internal/util/sysres"
 )
 
 const (
@@ -78,7 +78,7 @@ type Facts struct {
 	ChainNow func() stages.Status
 	// DataBytes measures the data directory, which may take some milliseconds.
 	DataBytes func() uint64
-	ReadCPU   func() sysmem.CPU
+	ReadCPU   func() sysres.CPU
 }
 
 // Monitor is safe for concurrent use.

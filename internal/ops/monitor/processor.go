@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/api"
-	"github.com/tessel-network/tessel/internal/util/sysmem"
+	"github.com/tessel-network/tessel/internal/util/sysres"
 	"github.com/tessel-network/tessel/internal/util/units"
 )
 
@@ -20,13 +20,13 @@ const (
 
 // cpuHistory keeps readings for about lateWindow.
 type cpuHistory struct {
-	read     func() sysmem.CPU
+	read     func() sysres.CPU
 	readings []cpuUse
 }
 
 // cpuUse is a reading at a time, or the difference between two.
 type cpuUse struct {
-	sysmem.CPU
+	sysres.CPU
 	at   time.Time
 	over time.Duration
 }
@@ -39,7 +39,7 @@ func (h *cpuHistory) follow(now time.Time) {
 
 func (h *cpuHistory) lately() cpuUse {
 	first, last := h.readings[0], h.readings[len(h.readings)-1]
-	return cpuUse{over: last.at.Sub(first.at), CPU: sysmem.CPU{
+	return cpuUse{over: last.at.Sub(first.at), CPU: sysres.CPU{
 		Ran: last.Ran - first.Ran, Queued: last.Queued - first.Queued, Busy: last.Busy - first.Busy, Stolen: last.Stolen - first.Stolen,
 		QuotaCores: last.QuotaCores, Throttled: last.Throttled - first.Throttled,
 	}}

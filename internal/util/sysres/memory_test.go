@@ -1,4 +1,4 @@
-package sysmem
+package sysres
 
 import (
 	"reflect"

@@ -1,6 +1,6 @@
-// Package sysmem reads how much memory and processor time Linux allows this process, and how much is in use.
+// Package sysres reads how much memory and processor time Linux allows this process, and how much is in use.
 // On another system it finds nothing.
-package sysmem
+package sysres
 
 import (
 	"fmt"
