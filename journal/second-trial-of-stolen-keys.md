@@ -33,7 +33,7 @@ In two runs the signers were told to stay idle, and nodes refused queries until 
 
 ## Can the rule stop an honest group?
 
-It did not, in 215 s of random faults among far members (743 blocks, seed 4160), in the outside check's steps for old disks, releases, lost unwinds, far members and upgrades, nor in a move from a lone `tessel-signer` to a group. B4160's page has the one case in which a group now waits.
+It did not, in 215 s of random faults among far members (743 blocks, seed 4160), in the outside check's steps for old disks, releases, lost unwinds, far members and upgrades, nor in a move from a lone `tessel-signer` to a group. B4160's page has the one case in which a leader now waits.
 
 `TestAGroupCarriesOnFromAnotherSignersBlockOnlyAfterARestart` is as strict as the test that it replaced. It keeps the case of a rival, still requires the adoption after a restart, and turns round only the case that P91 forbids.
 
@@ -54,3 +54,11 @@ The first two miss the target of 0.4 s, which was measured with healthy members.
 
 It passed on a ninth of one core, with two seeds, and with 120 ms added to every sync. In that run a standby still published 103 of 106 blocks first, where the job needs a tenth.
 It needs `/dev/net/tun` and root. Its programs are in util-linux and iproute2, which Debian or `.ci/install` provides. No fresh machine was tried.
+
+## A check of these fixes
+
+A third tester (a model) read them, and ran single tests on a fake clock and one node in a test's process. It ran no theft on real processes.
+The tests of B4160 to B4162 in `sequencer` fail when the fixes are taken out. Of what stayed:
+
+- Carrying on from a thief's blocks breaks P91, and is open as [B4200](bugs/B4200-restart-beside-a-thief.md) and [B4201](bugs/B4201-thiefs-child-of-a-moved-tip.md).
+- No record makes a block final, so a node may ignore the certificate of an unchanged key. The runbook says so, and `TestARecordThatKeepsTheFinalityKeyMakesNoBlockFinal` holds it.

@@ -501,3 +501,15 @@ func TestARetiredCertificateDoesNotHaltANodeThatHasLostItsRecord(t *testing.T) {
 		must(t, n.Close())
 	}
 }
+
+func TestARecordThatKeepsTheFinalityKeyMakesNoBlockFinal(t *testing.T) {
+	n := run(t, ruledConfig(vfs.NewMem()))
+	first := grow(t, keys.SequencerKey, "true", 1, n).Ref()
+	must(t, n.SubmitRules(t.Context(), finalityChangeOf(n, first), true))
+	second := grow(t, keys.SequencerKey, "true", 1, n).Ref()
+	must(t, n.SubmitRules(t.Context(), finalityChangeOf(n, second), true)) // to the same key
+	grow(t, keys.SequencerKey, "true", 1, n)
+	if s := n.Status(); s.Rules != 2 || s.Certified != first {
+		t.Errorf("under record %d, block %s is certified", s.Rules, s.Certified)
+	}
+}

@@ -14,8 +14,9 @@ The fix of [B4010](B4010-signers-built-on-a-thiefs-block.md) held only while the
 ## Fix
 
 `Log.Restarted` goes by each member's last word, however old. A leader that is in doubt without that neither yields nor goes on, and names the block.
-So if two members come back on old disks and one dies before the third has heard its standing, the third waits for an operator.
+So if two members come back on old disks and one dies before the third has heard its standing, the third passes the lead to the other, which carries on if it has heard of both restarts. If it has not, the group is at [a limit](../../docs/limits.md#a-member-that-restarts-while-another-is-gone).
 
 ## Tests
 
 `TestSilenceAmongTheMembersMakesNoneCarryOnFromAThiefsBlock` was seen to fail without the fix. `TestASilentMajorityIsNotTakenForOneThatHasRestarted` has a real group.
+`TestALeaderThatKnowsOfNoRestartLeavesTheLostBlocksToOneThatDoes` holds the way on.
