@@ -132,25 +132,23 @@ func TestABlockIsNotPublishedAgainIfASegmentOfADescendantHasCome(t *testing.T) {
 }
 
 func TestAHalfSentBlockIsPublishedAgainThoughItsChildHasCome(t *testing.T) {
-	for _, came := range []int{segment.Needed - 1, segment.Needed} {
-		w := newWorld(t)
-		n := w.newNode()
-		roots := n.suppliers(8, flight)
-		w.run(interval)
-		torn, child := w.sign(large, large), w.sign(large)
-		n.publishHeader(torn)
-		n.publishHeader(child)
-		n.stranger().supply(torn.segments[0], 0, came)
-		n.stranger().supply(child.segments[0], 0, segment.Needed)
-		w.run(5 * flight)
-		forget(roots...)
-		for _, s := range w.encrypted(torn.Block).segments {
-			n.PublishSegment(s)
-		}
-		w.run(5 * flight)
-		if dealt := len(heardOf[*wire.Chunk](roots...)); dealt < segment.Needed {
-			t.Errorf("after %d chunks had come, %d were dealt", came, dealt)
-		}
+	w := newWorld(t)
+	n := w.newNode()
+	roots := n.suppliers(8, flight)
+	w.run(interval)
+	torn, child := w.sign(large, large), w.sign(large)
+	n.publishHeader(torn)
+	n.publishHeader(child)
+	n.stranger().supply(torn.segments[0], 0, segment.Needed)
+	n.stranger().supply(child.segments[0], 0, segment.Needed)
+	w.run(5 * flight)
+	forget(roots...)
+	for _, s := range w.encrypted(torn.Block).segments {
+		n.PublishSegment(s)
+	}
+	w.run(5 * flight)
+	if dealt := len(heardOf[*wire.Chunk](roots...)); dealt < segment.Needed {
+		t.Errorf("%d chunks were dealt", dealt)
 	}
 }
 

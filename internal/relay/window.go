@@ -473,29 +473,22 @@ func (w *window) holdWhole(pt *part, whole *segment.Segment) {
 // or if any segment of a descendant has, since each stripe leaves in order. The block itself may have been fetched.
 // But a descendant says nothing for a block of which only a part has come: a later publisher or a standby may have sent it.
 func (w *window) hasLeft(m *segment.Manifest) bool {
-	isOf := func(h *chain.Header) bool {
-		return h.ParentRef() == m.Parent && (m.Attempt == segment.RunOf(h).Attempt || m.Attempt == segment.EncryptedRun(h).Attempt)
-	}
-	left, torn := make(map[chain.Ref]bool), false
+	left := make(map[chain.Ref]bool)
+	var whole, torn bool // attempts at this block
 	for _, a := range w.attempts {
 		if a.isWhole() && !slices.ContainsFunc(a.parts, func(pt *part) bool { return pt.mended }) {
-			if left[a.header.Ref()] = true; isOf(a.header) {
-				return true
-			}
-			continue
+			left[a.header.Ref()], whole = true, whole || a.parent == m.Parent
+		} else if slices.ContainsFunc(a.parts, (*part).hasCome) {
+			left[a.parent], torn = true, torn || a.parent == m.Parent
 		}
-		if slices.ContainsFunc(a.parts, (*part).hasCome) {
-			left[a.parent] = true
-		}
-		torn = torn || (a.parent == m.Parent && slices.ContainsFunc(a.parts, func(pt *part) bool { return pt.held != 0 }))
 	}
-	if torn {
+	if torn && !whole {
 		return false
 	}
 	for block := range left {
 		// Every ancestor has left too. The next that is listed takes over the walk.
 		for h := w.chain.Header(block); h != nil && h.Height > m.Parent.Height; h = w.chain.Header(h.ParentRef()) {
-			if isOf(h) {
+			if h.ParentRef() == m.Parent && (m.Attempt == segment.RunOf(h).Attempt || m.Attempt == segment.EncryptedRun(h).Attempt) {
 				return true
 			}
 			if left[h.ParentRef()] {
