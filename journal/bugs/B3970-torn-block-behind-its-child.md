@@ -1,6 +1,6 @@
 # B3970. A half-sent streamed block was not sent again if a part of its child had come
 
-**Fixed.** A new leader's node publishes a block again if only a part of it has come, whatever has come of its descendants.
+**Fixed.** A new leader's node publishes a block again if only some of its segments have come, whatever has come of its descendants.
 
 ## How it showed
 
@@ -22,6 +22,9 @@ And a publisher that dies repairs no loss, so 17 stripes of one segment can be f
 ## Fix
 
 What has come of the block itself counts first. A descendant speaks only for a block of which no segment has come.
+
+That leaves a block of which no segment is whole, as a second reader (a model) showed with 31 chunks of one. Counting any chunk as well was worse, since standbys often hold too few stripes of blocks that did leave.
+The same seeds then gave 5.8, 1.8, 4.8, 3.0, 1.5, 3.3, 2.9 and 2.7 s. That is "Try sending a block again if any chunk of it has come", and its revert.
 
 The seeds that still pass 2.5 s are [B3971](B3971-streamed-block-waits-for-two-leaders.md).
 

@@ -11,7 +11,8 @@ The lead developer (a model) ran `group-failover --stream` on seeds 1 to 8, afte
 ## Cause
 
 It was not traced to the end. Two elections alone can take 2 s. On other seeds a standby had only 18 to 30 stripes of every segment, since its node is handed each block and so repairs none.
-As a new leader it then sends again blocks that all nodes have, ahead of the one that they lack.
+As a new leader it then sends again blocks that all nodes have, ahead of the one that they lack. And it leaves out a block of which it has no whole segment, if it has one of the child.
+So a fix needs better evidence of what has left, such as the heads of its peers.
 
 ## Test
 
