@@ -190,6 +190,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [trial-of-the-fixes.md](trial-of-the-fixes.md) | A second reading of the testers' fixes and changed tests, and the doubts that are left |
 | [bounds-on-open-stalls.md](bounds-on-open-stalls.md) | How far each simulated scenario that may fail is allowed to |
 | [review-of-tests-since-3a3940b7.md](review-of-tests-since-3a3940b7.md) | Whether each test that changed with the fixes is as strict as before |
+| [review-of-later-judges.md](review-of-later-judges.md) | A model's check of the storms' judges and the matrix's bounds, which testers had changed |
 
 ## Bugs
 

@@ -31,7 +31,9 @@ export function judge ({ transactions, blocks, receipts, faults, unwoundTo, outc
     if (!stands && !stood) fail('false receipt', JSON.stringify(r))
   }
 
-  const returned = [...removed.values()].sort((a, b) => a.number - b.number).flatMap(b => b.transactions)
+  const branch = [...removed.values()].sort((a, b) => a.number - b.number)
+  if (branch.some((b, i) => i > 0 && b.parent !== branch[i - 1].hash)) fail('false receipt', 'the removed blocks are of more than one branch')
+  const returned = branch.flatMap(b => b.transactions)
   const next = outcome.chain.slice(unwoundTo + 1).flatMap(b => b.transactions)
   if (returned.some((hash, i) => next[i]?.hash !== hash)) fail('order', 'the removed transactions did not come back first, in their old order')
 

@@ -184,7 +184,7 @@ async function readOutcome (net, record) {
   for (const hash of left) { // a signer's geth keeps the blocks that it has left
     const block = (await Promise.all(signers.map(from => call(from, 'eth_getBlockByHash', hash, false)))).find(Boolean)
     if (!block) continue
-    outcome.signed.push({ hash, number: Number(block.number), transactions: block.transactions })
+    outcome.signed.push({ hash, parent: block.parentHash, number: Number(block.number), transactions: block.transactions })
     if (outcome.chain[block.number - 1]?.hash !== block.parentHash) left.add(block.parentHash) // which a slow observer has missed
   }
   const final = await until(async () => { const block = await call(url, 'eth_getBlockByNumber', 'finalized', false); return block.number > record.unwoundTo && block })

@@ -30,6 +30,11 @@ const doctored = {
   'a removed receipt after the new branch was shown': ['false receipt', r => { removed(r).asked = Infinity }],
   'a removed receipt of a block that no signer has': ['false receipt', r => { r.outcome.signed = r.outcome.signed.filter(block => block.hash !== removed(r).block) }],
   'a receipt that was removed from below the unwind': ['false receipt', r => { r.unwoundTo = removed(r).number }],
+  'a receipt of a rival of the removed branch': ['false receipt', r => {
+    const receipt = removed(r)
+    r.outcome.signed.push({ ...r.outcome.signed.find(block => block.hash === receipt.block), hash: other })
+    receipt.block = other
+  }],
   'removed transactions in another order': ['order', r => r.outcome.signed.find(block => block.transactions.length > 1).transactions.reverse()],
   'a geth on another chain': ['fork', r => { r.outcome.heads[2] = other }],
   'a final block of another chain': ['finality', r => { r.outcome.final = { number: 1, hash: other } }],

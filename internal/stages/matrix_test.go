@@ -63,9 +63,14 @@ func (c cell) mayLoseState() bool {
 	return c.age == "past history" || c.damage == "state" || (c.damage == "history" && stalled)
 }
 
+// losesAPage holds where a pruned node starts on a page that is bad in both copies. Of those that were running, only one that must wait does.
+func (c cell) losesAPage() bool {
+	return c.damage == "page" && c.kind == "pruned" && (!c.running || c.mustWait())
+}
+
 // mayReplay holds where a page's keys are lost, and peers have them only after blocks that overwrite some, whose roots the node must check.
 func (c cell) mayReplay() bool {
-	return c.damage == "page" && c.kind == "pruned" && c.checkpoint == "none" && c.age == "behind"
+	return c.losesAPage() && c.checkpoint == "none" && c.age == "behind"
 }
 
 // matrixChain is what the cells of one age and branch share.
@@ -175,7 +180,7 @@ func (m *matrixChain) try(t *testing.T, c cell) {
 
 	r.applied += r.Status().Counters.BlocksApplied
 	t.Logf("it has fetched %d of %d bytes, and applied %d blocks", r.fetchedBytes, stateBytes(m.tip), r.applied)
-	if c.damage == "page" && c.kind == "pruned" { // its keys may be lost with it, and are about half of this state; see docs/limits.md
+	if c.losesAPage() { // its keys are about half of this state; see docs/limits.md
 		r.fetchedBytes -= stateBytes(m.tip) / 2
 	}
 	if r.fetchedBytes > stateBytes(m.tip)+maxBucketBytes || (c.damage == "none" && c.age != "past history" && r.fetchedBytes > 0) {

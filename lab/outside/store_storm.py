@@ -164,7 +164,7 @@ class Chain(rig.Net):
 
 def is_lawful(refusal: dict[str, Any]) -> bool:
     """Whether a node may refuse to save its state. A kill before its first checkpoint leaves it only the empty one, whatever it has reported."""
-    has_none = "no final state yet" in refusal["error"] and 0 in (refusal["state"], refusal["final"])
+    has_none = "no final state yet" in refusal["error"] and 0 in (refusal["state"], refusal["final"]) and not refusal["has had one"]
     return not refusal["left a file"] and (refusal["damaged"] or has_none)
 
 
@@ -184,6 +184,7 @@ class Victim(rig.Node):
     def forget(self):
         self.epoch += 1
         self.head = self.final = self.lowest = None
+        self.has_saved_final = False
 
     def judge_status(self):
         epoch, head, final, s = self.epoch, self.head, self.final, self.started_status()
@@ -198,6 +199,7 @@ class Victim(rig.Node):
         return s
 
     disk_fails = False
+    has_saved_final = False  # by a clean stop
 
     def query(self):
         rand = random.Random()
@@ -379,7 +381,7 @@ class Victim(rig.Node):
         done = subprocess.run([self.program, "snapshot", "save", "--datadir", self.dir, path], capture_output=True, text=True)
         if done.returncode:
             counts["saves refused"] += 1
-            say(self.name, "refuses to save", json.dumps(refusal := held | {"error": done.stderr, "damaged": self.damaged, "left a file": os.path.exists(path)}))
+            say(self.name, "refuses to save", json.dumps(refusal := held | {"error": done.stderr, "damaged": self.damaged, "has had one": self.has_saved_final, "left a file": os.path.exists(path)}))
             if not is_lawful(refusal):
                 violation("P95 save failed", self.name, refusal)
             return
@@ -412,8 +414,10 @@ class Victim(rig.Node):
             self.power_cut()
         elif fault == "save" and self.is_new():
             self.save(r)
-        elif fault == "term" and (code := self.stop(signal.SIGTERM)):
-            violation("P48 exit code", self.name, code, self.news()[-600:])
+        elif fault == "term":
+            if code := self.stop(signal.SIGTERM):
+                violation("P48 exit code", self.name, code, self.news()[-600:])
+            self.has_saved_final |= bool(self.final)
         self.stop()
         self.read_log()
         if fault == "spoil":
