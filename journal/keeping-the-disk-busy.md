@@ -34,7 +34,7 @@ With two thirds of the memory, so that some pages are stored, a trial's median a
 
 ## A whole node, and the whole tree
 
-**The ten minutes are not shown to hold.** Of [three runs](../results/one-node.md#a-cold-state) at `b4a340ea`, one node died after about eight minutes, and one fell a second behind for a while.
+**The ten minutes did not hold at first.** Of [three runs](#the-ten-minutes-before-and-after) at `b4a340ea`, one node died after about eight minutes, and one fell a second behind for a while.
 All three were resident at 707 to 735 MB in their first 200 blocks. The two that lived reached 947 and 970, in a cgroup of 972, while the state's share began at 269. So memory is [the first suspect](#what-grows-in-the-ten-minutes) for both faults.
 The sandbox's cores also waited for their host's: 147 s in the run that died, and 19 and 61 in the others.
 
@@ -188,3 +188,24 @@ So that the wider cgroup is no kinder, the state's files are dropped from the pa
 The release is built with three lines changed, so that its default share can be scaled too. It keeps all the page cache that the cgroup leaves, which is more than its share.
 
 **Still unknown:** whether the heap's excess is a few blocks' copies, at 15 MB each, or grows with the state. The first is likelier by reading, and harmless on 16 GB. The second would not fit there. Go's limit cannot help, since it takes that heap for live.
+
+## The ten minutes, before and after
+
+These were the three runs at `b4a340ea`, before the rig was mended. The disk gave 119,000 to 128,000 reads and over 2 GB a second. Bold figures miss their goals.
+
+| | Goal | First run | Second | Third |
+|---|---|---|---|---|
+| Queries that failed, of 3 million | none | **612,906** | none | none |
+| Tip lag: p50, p99, worst, ms | | | 131, 167, 242 | 125, 541, 1,096 |
+| Last byte to answerable: p50, p99, worst, ms | 45 at p99 | | 45, **75**, 124 | 42, **456**, 1,007 |
+| A query at p99, ms | 5 | **10.9** | **7.3** | **8.2** |
+| CPU a block, without queries, ms | 80 | **151** | **135** | **126** |
+| CPU a query, µs | 70 | | **163** | **179** |
+| Written a block, MB | 8 | **8.9** | **9.1** | **9.1** |
+| Resident at most, MB, in a cgroup of 972 | | | 947 | 970 |
+
+The first node stopped taking connections about two minutes before the end, and its log was not kept. It was probably killed for its memory. The third run's stall has not been traced.
+
+[Three runs at `1b52578a`](../results/one-node.md#a-cold-state) then held, and their nodes logged no warning. They are no comparison with these: the code, the cgroup and the machine all differ, and no other commit ran beside them.
+Their cores waited 9, 81 and 9 s for the host's. So that does not explain why the third was the slowest and dearest, with the same reads and writes on the quickest disk. The cause is not known.
+A query took more CPU than before, which has not been traced either. The rig counted 5,998 or 5,999 of the 6,000 blocks, since it reads the node's report while the last are on their way.

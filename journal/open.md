@@ -106,7 +106,7 @@ Each belongs to an open bug, or to [a known way to fail](fates.md) that later tr
   Peers that send whole answers long after a `Cancel` can prolong that, by one answer each.
 - [B240](bugs/B240-drippers-on-a-thin-link.md): Among 24 Sybils that drip, a node that has caught up over a long, narrow path stays up to 5 s behind, and once 6.6, since it waits for the relay before it fetches ([following.md](following.md)).
 - [B1501](bugs/B1501-thin-publisher-answers-nobody.md): Nothing paces handshakes, probes of the MTU or streams, and they alone can fill an uplink of 500 kbit/s.
-- [B1325](bugs/B1325-real-costs.md): A cold node does not hold the peak on a virtual disk, and in a container of 890 MB the pages of 17 GB no longer all fit, so a write takes 1.14 reads ([the runs](cheaper-state.md#in-a-real-node)).
+- [B1325](bugs/B1325-real-costs.md): In a container of 890 MB the pages of 17 GB no longer all fit, so a write takes 1.14 reads ([the runs](cheaper-state.md#in-a-real-node)).
 - [B39](bugs/B39-sites.md): Among eight real nodes a small site takes 20 to 36 s to come back from a power cut ([lying-to-the-relay.md](lying-to-the-relay.md#on-real-processes)).
 - [B170](bugs/B170-leeches-on-thin-uplinks.md): A leech that has once sent a useful chunk is not shunned on a thin uplink.
 - `K70`: A node without UDP on lossy paths can leave the relay and then fetch more slowly than the chain (world 9004 at `df930d4`). Later runs have not shown it, but nothing was changed for it.
@@ -192,7 +192,7 @@ The rest of this page lists limits and missed goals of speed. A model read each 
 
 ## The state
 
-- The store alone takes more CPU than the node's limits leave it, and cold it writes 17 MB for a full block, against 10 for the node ([why](cheaper-state.md#what-is-missed)).
+- A cold node holds the peak, but [misses its goals](../results/one-node.md#a-cold-state) for time, CPU and writing ([why](keeping-the-disk-busy.md)). The ten minutes have not been run with the benchmark's mended caller.
 - A restart at 300 GB, after long at the peak, [probably misses its limit](trial-of-joining.md#a-restart-after-long-at-the-peak). One amid a replay loses up to a sixth of the state in work.
 - A block waits for two fsyncs, and [one cannot keep the promises](head-record.md#fewer-waits). Outside the state it takes [many times the CPU that it must](one-reader.md#the-budget), in hundreds of small wake-ups.
 - The default memory budget has [not been tried](default-memory.md#sharing-a-machine) under cgroups of version 2, or with a state that is large enough to raise it.
@@ -213,7 +213,7 @@ The rest of this page lists limits and missed goals of speed. A model read each 
 - With more subscribers than the node has places for, an honest query now and then takes 200 ms. The cause is not known.
 - Beside a crowd of stalled uploads or unread answers, a request of over 3 KiB or an answer of over 8 KiB waits about a second. While others wait for memory, one that is itself slow may be closed.
 - When more different blocks or wide filters are being sent than the caches hold, each piece is read again, and [such readers can keep two workers busy](lagging-subscribers.md#what-stands-in-the-way).
-- A query on a cold state [costs about 150 µs of CPU](cold-queries.md#what-stands-in-the-way) against 70. One that reads the history of a past block still keeps its worker while it waits for the disk.
+- A query on a cold state [costs about three times the CPU](cold-queries.md#what-stands-in-the-way) of its goal. One that reads the history of a past block still keeps its worker while it waits for the disk.
 - The PROXY protocol is not spoken, so callers behind a balancer of TCP that hides their addresses share one. See [fleet.md](fleet.md).
 - By default any caller can keep a scan going until 1 GiB of disk is left, which keeps 75 GB of history a day at full blocks. `--scan-time` limits that, but also for a signer's copy and `snapshot save`.
 - A sequencer copies its first state, and `snapshot save` a running node's, one chunk at a time, which is slower than a node loads a file. On four shared cores a save [adds a little lag](../results/moving.md), where none was wanted.
