@@ -47,7 +47,7 @@ type planFlags struct {
 	Blocks int           `group:"Variations" help:"Measure so many blocks."`
 	Warmup time.Duration `group:"Variations" help:"Warm up for so long."`
 	Relay  string        `group:"Variations" enum:",tessel,gossipsub" default:"" help:"Spread blocks with tessel or gossipsub."`
-	Degree int           `group:"Variations" help:"On real processes, give GossipSub's mesh this degree."`
+	Degree int           `group:"Variations" help:"Give GossipSub's mesh this degree."`
 	// Stream took the p99 of 4,000 simulated nodes from 353 ms to 171 (at dd8decb). It is off so
 	// that the scenario decides. Turn it on to compare the two. See journal/streaming.md; the
 	// figures are in README.md.

@@ -22,7 +22,7 @@ import (
 // Reference returns the reference network and chain, with no nodes.
 func Reference() *Scenario {
 	return &Scenario{
-		Warmup: 60 * time.Second, Blocks: 60, Settle: 10 * time.Second, Relay: Tessel, Degree: UsualDegree, Storage: Modelled,
+		Warmup: 60 * time.Second, Blocks: 60, Settle: 10 * time.Second, Relay: Tessel, Degree: usualDegree, Storage: Modelled,
 		Network: Network{
 			Regions: []Region{
 				{Name: "eu", Share: 0.40, RTTMs: []float64{20, 90, 145, 230, 160, 205}},

@@ -57,8 +57,8 @@ type Machines struct {
 	Slowness []float64 `yaml:"slowness"`
 }
 
-// UsualDegree is that of the GossipSub meshes of Ethereum and its rollups.
-const UsualDegree = 8
+// usualDegree is that of the GossipSub meshes of Ethereum and its rollups.
+const usualDegree = 8
 
 // Relay is how new blocks spread.
 type Relay string

@@ -114,7 +114,7 @@ func (n *node) policies() core.Config {
 		UploadBytesPerSecond: int(n.Group.UploadLimit / 8),
 	}
 	if n.sim.plan.Relay == scenario.GossipSub {
-		cfg.Propagation = func(c *core.Core) core.Propagation { return gossipsub.New(c) }
+		cfg.Propagation = func(c *core.Core) core.Propagation { return gossipsub.New(c, n.sim.plan.Degree) }
 	}
 	if n.Honest() {
 		cfg.Peers.OnBan, cfg.Passed = n.banned, n.passed

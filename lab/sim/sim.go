@@ -77,9 +77,6 @@ type action struct {
 
 // Run carries out a plan. A node that panics ends the run with an error.
 func Run(ctx context.Context, plan *scenario.Plan, options Options) (run *record.Run, err error) {
-	if plan.Degree != scenario.UsualDegree {
-		return nil, fmt.Errorf("the simulator's GossipSub has only the degree %d", scenario.UsualDegree)
-	}
 	needsRealGroup := func(e scenario.Event) bool { return e.Do == scenario.Reorg || e.Do == scenario.Rotate }
 	if plan.Signers() != nil && (len(plan.Chain.History) > 0 || slices.ContainsFunc(plan.Events, needsRealGroup)) {
 		return nil, errors.New("the simulator's group has no history, reorg or rotation: use --backend local")

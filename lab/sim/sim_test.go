@@ -77,6 +77,15 @@ func TestWholeBlocksOnGossipSubArriveManyTimesOver(t *testing.T) {
 	}
 }
 
+func TestASmallerGossipSubMeshBringsFewerCopies(t *testing.T) {
+	const network = "relay: gossipsub, warmup: 10s, blocks: 4, settle: 4s, nodes: [{count: 30}], chain: {eras: [{bytes: 100KB}]}"
+	_, usual := simulate(t, "{"+network+"}", Options{})
+	_, small := simulate(t, "{degree: 3, "+network+"}", Options{})
+	if small.Err() != nil || small.Copies.Mean > 0.7*usual.Copies.Mean {
+		t.Errorf("%v copies at a degree of 3, and %v at 8: %v", small.Copies.Mean, usual.Copies.Mean, small.Err())
+	}
+}
+
 func TestANodeThatIsCutOffMissesBlocksButBreaksNoPromise(t *testing.T) {
 	_, r := simulate(t, `
 warmup: 6s

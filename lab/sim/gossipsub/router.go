@@ -19,22 +19,20 @@ import (
 )
 
 const (
-	degree, lowDegree, highDegree = 8, 6, 12
-	keptForScore                  = 4 // of the peers that survive a pruning
-	lazyDegree                    = 6
-	gossipShare                   = 0.25
-	heartbeat                     = 700 * time.Millisecond
-	cachedBeats, gossipedBeats    = 12, 3
-	unwantedBeats                 = 3
-	seenBeats                     = int(2 * time.Minute / heartbeat)
-	backoffBeats                  = int(time.Minute / heartbeat)
-	opportunityBeats              = 60
-	promiseBeats                  = 5
-	tolerated                     = 6   // broken promises
-	ignoredBelow                  = -20 // the score under which a peer gets no gossip, and gives none
-	resendLimit                   = 3
-	queueMessages                 = 256
-	dontWantBytes                 = 1024
+	lazyDegree                 = 6
+	gossipShare                = 0.25
+	heartbeat                  = 700 * time.Millisecond
+	cachedBeats, gossipedBeats = 12, 3
+	unwantedBeats              = 3
+	seenBeats                  = int(2 * time.Minute / heartbeat)
+	backoffBeats               = int(time.Minute / heartbeat)
+	opportunityBeats           = 60
+	promiseBeats               = 5
+	tolerated                  = 6   // broken promises
+	ignoredBelow               = -20 // the score under which a peer gets no gossip, and gives none
+	resendLimit                = 3
+	queueMessages              = 256
+	dontWantBytes              = 1024
 
 	// A peer's queue is handed to the transport one message at a time. There is
 	// no word of when that has room, so a backlog is looked at again and again.
@@ -46,6 +44,7 @@ const (
 type Router struct {
 	core    *core.Core
 	env     machine.Env
+	degree  int // of the mesh, with which its bounds scale
 	peers   []*neighbour
 	seen    map[chain.Hash]int // at which heartbeat
 	cache   []cached
@@ -77,8 +76,8 @@ type cached struct {
 }
 
 // New starts the heartbeat.
-func New(c *core.Core) *Router {
-	r := &Router{core: c, env: c.Env, seen: make(map[chain.Hash]int)}
+func New(c *core.Core, degree int) *Router {
+	r := &Router{core: c, env: c.Env, degree: degree, seen: make(map[chain.Hash]int)}
 	r.env.After(100*time.Millisecond, r.heartbeat)
 	return r
 }
@@ -172,7 +171,7 @@ func (n *neighbour) refuses(id chain.Hash) bool {
 func (r *Router) obey(from *neighbour, m *control) {
 	switch m.verb {
 	case graft:
-		full := len(r.mesh()) >= highDegree && !from.Outbound
+		full := len(r.mesh()) >= r.highDegree() && !from.Outbound
 		if !from.meshed && (full || r.beat < from.backoff || r.score(from) < 0) {
 			r.prune(from)
 		} else if !from.meshed {
@@ -295,6 +294,9 @@ func (r *Router) age(n *neighbour) {
 	}
 }
 
+func (r *Router) lowDegree() int  { return r.degree * 3 / 4 }
+func (r *Router) highDegree() int { return r.degree * 3 / 2 }
+
 func (r *Router) tendMesh() {
 	for _, n := range r.peers {
 		if n.meshed && r.score(n) < 0 {
@@ -304,12 +306,12 @@ func (r *Router) tendMesh() {
 	mesh := r.mesh()
 	slices.SortStableFunc(mesh, func(a, b *neighbour) int { return cmp.Compare(r.score(b), r.score(a)) })
 	switch {
-	case len(mesh) < lowDegree:
-		r.graft(degree-len(mesh), 0)
-	case len(mesh) >= highDegree:
-		rest := mesh[keptForScore:]
+	case len(mesh) < r.lowDegree():
+		r.graft(r.degree-len(mesh), 0)
+	case len(mesh) >= r.highDegree():
+		rest := mesh[r.degree/2:] // the others are kept for their scores
 		r.env.Rand().Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
-		for _, n := range mesh[degree:] {
+		for _, n := range mesh[r.degree:] {
 			r.prune(n)
 		}
 	case r.beat%opportunityBeats == opportunityBeats-1:
