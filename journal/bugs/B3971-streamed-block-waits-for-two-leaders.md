@@ -2,7 +2,7 @@
 
 **Open.** With streaming, if a leader and its successor are lost a second apart at the peak, a block can be about 3 s late at every node. Whole blocks, the default, stayed under 2 s.
 
-Kind: lesser. Promise: results/network.md.
+Kind: lesser. Promise: results/simulated.md.
 
 ## How it showed
 
