@@ -31,7 +31,7 @@ type realFlags struct {
 	HostIndex  int       `group:"Many hosts" help:"Which of them this is."`
 	Start      time.Time `group:"Many hosts" placeholder:"RFC3339" help:"When the warm-up begins."`
 	Bare       string    `group:"Many hosts" enum:",quic,tcp" default:"" help:"Emulate nothing: use quic or tcp on the hosts' own network, which you have shaped."`
-	Shipped    string    `group:"Many hosts" type:"existingfile" placeholder:"FILE" help:"With --bare, run each node with this tessel program, as an operator would."`
+	Shipped    string    `group:"Many hosts" type:"existingfile" placeholder:"FILE" help:"With --bare, run each node but the signers' with this tessel program, as an operator would."`
 	Journal    string    `group:"Many hosts" type:"path" placeholder:"DIR" help:"Keep here, on a disk that a power cut spares, what lets the same command carry on after one."`
 	CarrierMTU int       `group:"Many hosts" default:"1500" help:"The largest packet that passes between the hosts. The nodes' own never exceed 1500 bytes."`
 }

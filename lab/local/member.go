@@ -101,13 +101,21 @@ func (m *member) spec() labnode.Spec {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	spec := labnode.Spec{
-		Scenario: r.plan.Scenario, Seed: r.plan.Seed, Index: m.Index, Zero: r.zero, Shipped: r.Shipped, Layout: r.layout, DataDir: m.dir,
+		Scenario: r.plan.Scenario, Seed: r.plan.Seed, Index: m.Index, Zero: r.zero, Shipped: m.shipped(), Layout: r.layout, DataDir: m.dir,
 		GroupFile: r.groupFile(), Checkpoint: r.checkpoints[m.Group.Checkpoint], Verbose: r.Verbose, World: r.world, Faults: m.faults, Rotations: m.rotations,
 	}
 	if r.Profile {
 		spec.Profile = m.dir + ".pprof"
 	}
 	return spec
+}
+
+// shipped is the program that runs the node, unless the lab does. A signer shares the lab's process with its node.
+func (m *member) shipped() string {
+	if m.Group.Signer {
+		return ""
+	}
+	return m.r.Shipped
 }
 
 func (m *member) command() []string {
@@ -136,7 +144,7 @@ func (m *member) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	var probes sync.WaitGroup
 	probes.Go(func() { m.probe(ctx, p) })
-	if m.r.Shipped == "" {
+	if m.shipped() == "" {
 		probes.Go(func() { m.watchFootprint(ctx, p.cmd.Process.Pid) })
 	}
 	m.stopProbes = func() { cancel(); probes.Wait() }

@@ -56,7 +56,7 @@ type Options struct {
 	// Bare runs on the hosts' network as it is. Whoever sets that up must give
 	// each host the region and the link of its node.
 	Bare labnode.Transport
-	// Shipped, if set, is the tessel program, which then runs each node. It needs Bare.
+	// Shipped, if set, is the tessel program, which then runs each node but the signers'. It needs Bare.
 	Shipped string
 	// Journal, if set, is a directory on a disk that a power cut spares. A host
 	// that is started again with the same options then carries on, and one that
@@ -140,8 +140,8 @@ func newRun(plan *scenario.Plan, opts Options) (*run, error) {
 	if opts.Journal != "" && slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return !ofChain(&e) }) {
 		return nil, errors.New("a host that keeps a journal cannot also replay events for its nodes")
 	}
-	if plan.Signers() != nil && (opts.Journal != "" || opts.Shipped != "") {
-		return nil, errors.New("a group of signers runs inside the lab's own nodes, so leave out --shipped and --journal")
+	if plan.Signers() != nil && opts.Journal != "" {
+		return nil, errors.New("a group of signers runs inside the lab's own nodes, so leave out --journal")
 	}
 	if len(opts.Hosts) > 1 && slices.ContainsFunc(plan.Events, func(e scenario.Event) bool { return e.Leader }) {
 		return nil, errors.New("an event can name the leader only on one host")
@@ -162,12 +162,13 @@ func newRun(plan *scenario.Plan, opts Options) (*run, error) {
 	return r, nil
 }
 
-// needsSeams reports whether a plan needs anything to be put into its nodes. Changes of
+// needsSeams reports whether a plan needs anything to be put into its nodes, the signers' aside. Changes of
 // links do not: on bare hosts they are made from outside.
 func needsSeams(plan *scenario.Plan) bool {
 	fromOutside := []scenario.Action{scenario.Start, scenario.Kill, scenario.Churn, scenario.SetLink, scenario.CrossTraffic}
 	for _, e := range plan.Events {
-		if !ofChain(&e) && !slices.Contains(fromOutside, e.Do) {
+		ofSigners := slices.ContainsFunc(plan.Signers(), func(node int) bool { return plan.Nodes[node].Group.Name == e.Group })
+		if !ofChain(&e) && !ofSigners && !slices.Contains(fromOutside, e.Do) {
 			return true
 		}
 	}
