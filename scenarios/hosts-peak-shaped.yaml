@@ -6,7 +6,7 @@ blocks: 600
 settle: 5s
 chain:
   interval: 100ms
-  finality_lag: 900
+  finality_lag: 18000
   history: [{blocks: 90000, kind: history}]
   eras:
     - {blocks: 100, bytes: 128KiB, writes: 500}
