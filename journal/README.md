@@ -197,3 +197,21 @@ One file for each key decision: the problem, the options with their numbers, the
 
 [bugs/](bugs/README.md) has a page for each bug. [open.md](open.md) lists those that are left, with the limits and the missed goals. [fates.md](fates.md) says what became of each report at `3a3940b7`.
 Later work on speed, which ended at `0f20fbfe`, failed CI and is not in this history. None of its fixes could be recovered.
+
+## Older words
+
+Some pages, and some names in the code, use words that the manual has since replaced.
+
+| Here | In the manual |
+|---|---|
+| floor, former head | high-water mark |
+| trunk; remains | the unfinalized chain, where it is folded; a quarantined state |
+| appointment, seat | reservation, temporary slot |
+| clump | a burst of blocks |
+| spray, detour; governor | the datagram transport; its congestion controller |
+| source (of blocks), ledger | publisher, chain |
+| lane | stream |
+| scout, audition, caller (a peer) | feeler, trial, inbound peer |
+| ration, allowance, patience | rate limit, budget or target delay, timeout |
+| footing, mend, tidy | recovery point, repair, compaction |
+| landmark, era (of a log), crew | undo index, epoch, worker pool |

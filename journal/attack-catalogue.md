@@ -20,7 +20,7 @@ This page keeps the rest as it stood at `267413f5`: each attack with what it sti
 | Making a node [lean](../docs/relay.md), by false uplinks or a false leader, and then withholding | Only a node that is late, or whose far paths overflow, turns lean. Every peer still gets its turn, and one that supplies becomes a feeder. A node that stays behind looks for other peers, and then stops being lean for ever longer. It tries the relay again whatever peers claim or delay, and stops being lean if the chain pauses while it lacks a block | About a minute behind, ever more seldom. Or up to 6 s and one block of lag for 17 to 33 minutes, and for hours if the relay is then made to fail again |
 | Watching, to jump a server's queue or to book its uplink | An invitation is good for one small request. Groups take turns by bytes, under whatever names and connections, and room that is kept for idle watchers holds up no other | A group's share of the uplink, also for requests that it cancels. Each new connection, and each request, wastes eight turns of up to 0.4 s |
 | A total eclipse | Four seconds without a fresh head start a search of the book, and then of the bootstraps | Seconds if a tenth of the nodes are honest ([B237](bugs/B237-restarted-publisher.md)), and longer if fewer. Hours or more if it also besieges the honest ones ([B310](bugs/B310-appointments-with-a-stranger.md)) |
-| Replaying old certificates, or withholding all | At most 16 runs of final headers grow at once, and [the headers in memory are bounded](../docs/storage.md#headers-in-memory) | No delay beside one honest peer. Old certificates cost [disk and writes](#measured-costs) |
+| Replaying old certificates, or withholding all | At most 16 runs of final headers grow at once, and [the headers in memory are bounded](../docs/storage.md#a-long-stall-of-finality) | No delay beside one honest peer. Old certificates cost [disk and writes](#measured-costs) |
 | Playing the chain late, or surrounding the sequencer's node | Whatever its tip is like, a node visits its bootstraps in turn: every ten minutes, every minute while its head is old, and every 20 s if it publishes. It stays with one that is over 2 s ahead, or far behind | The time until the honest bootstrap's turn |
 | Refusing slowly, dialling again, or posing as the node's site mates | While a download gains less than 1.25 times the chain's pace, the peers that claim its next data take turns at being asked first. A new connection starts at the back | One turn for each peer that is ahead in the queue: a second or two if it refuses or is silent, up to 45 s if it drips, and two minutes if the node takes its site for jammed |
 | Replaying what was signed for an earlier launch | Headers and certificates name block 0's hash | Nothing |

@@ -1,6 +1,6 @@
 # One way to repair, and a snapshot that is hashed once
 
-[The swept store](swept-state.md) gave a chance to replace how a damaged state is repaired, and had to make taking a snapshot cheaper. [The manual](../docs/state-on-disk.md#when-it-is-damaged) says what a node now does.
+[The swept store](swept-state.md) gave a chance to replace how a damaged state is repaired, and had to make taking a snapshot cheaper. [The manual](../docs/storage.md#a-damaged-state) says what a node now does.
 
 ## The problem
 

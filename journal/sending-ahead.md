@@ -26,7 +26,7 @@ The parent, the time and the compressed size of a block that never commits still
 
 ## What it gains and costs
 
-Simulated, with [the model of a group](../docs/simulator.md#what-is-modelled) and 100 nodes. Cells are p50 / p99 in ms. These are trials: 50 blocks of the peak on seeds 11 to 13, and 20 of the reference chain on seed 11.
+Simulated, with [the model of a group](../docs/lab.md#what-is-modelled) and 100 nodes. Cells are p50 / p99 in ms. These are trials: 50 blocks of the peak on seeds 11 to 13, and 20 of the reference chain on seed 11.
 
 | | The peak: near leader | Far leader | Reference chain: near | Far |
 |---|---|---|---|---|

@@ -1,7 +1,7 @@
 # Never a wrong value, and bounds for the worst legal chain
 
 Every figure here is from the real store on real files, on a machine that others kept at a load of 30 to 110. Times are therefore rough, and byte counts exact.
-"Before" is 8d8d867. [The state on disk](../docs/state-on-disk.md) says what is checked now.
+"Before" is 8d8d867. [The state on disk](../docs/storage.md) says what is checked now.
 
 ## The problem
 

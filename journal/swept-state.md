@@ -48,7 +48,7 @@ and the design is about how many bytes a pending write takes there. Only the las
 
 ## Measurements
 
-These are of the first version, beside the old store. [Today's](../docs/state-on-disk.md#what-it-costs) were made in the same way.
+These are of the first version, beside the old store. [Today's](../results/one-node.md#the-store-alone) were made in the same way.
 The stores ran alternately. Wherever they ran the same blocks, the digests of all their roots were equal. A range is of two runs, or three for the new store's full blocks.
 
 **Cold** is about 9 GB of keys and values in a cgroup of 470 MB, which is half the size of the target. Runs were of 60 to 600 blocks, back to back.

@@ -6,7 +6,7 @@ One machine holds about fifteen real nodes at the peak. So only many machines ca
 
 ## The method
 
-`tessel-lab` on 251 virtual machines of eight cores, with each node's link and distances emulated. [The report](../docs/real-processes.md#one-machine) has each node's own times for each step, on corrected clocks, and the last is probed over RPC.
+`tessel-lab` on 251 virtual machines of eight cores, with each node's link and distances emulated. [The report](../docs/lab.md#one-machine) has each node's own times for each step, on corrected clocks, and the last is probed over RPC.
 A phase's figures are those of the median block. What a process did meanwhile comes from the kernel's scheduler, the time in fsync and the bytes on its link. Those are sums over threads and include other blocks' work, so they can exceed the lag.
 
 **The limit** is the floor of each pair: the direct flight from the sequencer, and the block's bytes through the narrowest link on the way. It allows nothing for relaying, saving or the root.

@@ -57,7 +57,7 @@ func (c cell) String() string {
 // mustWait holds where no peer has the next block, and the node may pass over no root.
 func (c cell) mustWait() bool { return c.age == "past history" && c.checkpoint == "none" }
 
-// mayLoseState holds where the manual allows a whole download or replay; see docs/state-on-disk.md.
+// mayLoseState holds where the manual allows a whole download or replay; see docs/storage.md.
 func (c cell) mayLoseState() bool {
 	stalled := c.age == "at the tip" && c.branch != "final" && c.checkpoint != "above"
 	return c.age == "past history" || c.damage == "state" || (c.damage == "history" && stalled)

@@ -14,7 +14,7 @@ A run of final headers that was dropped from the progress was read into memory a
 
 ## Fix
 
-[One rule](../../docs/storage.md#headers-in-memory): above the root there are at most a set number of headers of the head's chain, and a few windows of others.
+[One rule](../../docs/storage.md#a-long-stall-of-finality): above the root there are at most a set number of headers of the head's chain, and a few windows of others.
 
 - During a snapshot the root moves up over the saved blocks. Rolling forward reads their headers back, 4,096 at a time.
 - The window stops following a head that is more than one block for each 2 KiB of `--memory` above finality. The node warns, and goes on when a certificate comes.

@@ -1,7 +1,7 @@
 # B58. Repairs of the state discarded what was sound
 
 **Fixed**, by a new store and [one way to repair it](../one-repair.md). The manifest is kept four times, so `TestAStateThatHasLostBothCopiesOfItsCheckpointKeepsItsBuckets` and the outside check's `both-checkpoints` pass.
-A repair is in place, so it needs neither room for a copy nor hard links. [The manual](../../docs/state-on-disk.md#where-more-is-lost) lists what still costs more than was damaged.
+A repair is in place, so it needs neither room for a copy nor hard links. [The manual](../../docs/storage.md#a-damaged-state) lists what still costs more than was damaged.
 The cases of a pruned node without a checkpoint, also with a lost file of buckets or a lost `blocks/`, are [B1127](B1127-pruned-node-replays-for-one-bucket.md), which is partly open and has their tests.
 
 The rest of this page is about the earlier store, whose code and many of whose tests are gone.

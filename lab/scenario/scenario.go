@@ -161,46 +161,46 @@ type Attack struct {
 type Behaviour string
 
 const (
-	RelayHonestly    Behaviour = "relay"
-	Withhold         Behaviour = "withhold"
-	AnnounceWithhold Behaviour = "announce-withhold"
-	Skimp            Behaviour = "skimp"
-	Delay            Behaviour = "delay"
-	Drip             Behaviour = "drip"
-	Corrupt          Behaviour = "corrupt"
-	Replay           Behaviour = "replay"
-	FalseTip         Behaviour = "false-tip"
-	FalseCapacity    Behaviour = "false-capacity"
-	Foretell         Behaviour = "foretell"
-	OmitKeys         Behaviour = "omit-keys"
-	OrphanedBranch   Behaviour = "orphaned-branch"
-	PoisonAddresses  Behaviour = "poison-addresses"
-	FillSlots        Behaviour = "fill-slots"
-	ChurnSlots       Behaviour = "churn-slots"
-	Leech            Behaviour = "leech"
-	Flood            Behaviour = "flood"
-	RotateIdentity   Behaviour = "rotate-identity"
-	WithholdLarge    Behaviour = "withhold-large"
-	SameStripes      Behaviour = "same-stripes"
-	Token            Behaviour = "token"
-	Revoke           Behaviour = "revoke"
-	Stall            Behaviour = "stall"
-	Backdate         Behaviour = "backdate"
-	Hoard            Behaviour = "hoard"
-	FeignAway        Behaviour = "feign-away"
-	FeignThin        Behaviour = "feign-thin"
-	TokenBlocks      Behaviour = "token-blocks"
-	Starve           Behaviour = "starve"
-	HoldBack         Behaviour = "hold-back"
-	FeignQueue       Behaviour = "feign-queue"
-	FeignImports     Behaviour = "feign-imports"
-	DenySite         Behaviour = "deny-site"
-	FeignPublisher   Behaviour = "feign-publisher"
-	PushUp           Behaviour = "push-up"
-	DropNonces       Behaviour = "drop-nonces"
-	ChurnNonces      Behaviour = "churn-nonces"
-	PadPaths         Behaviour = "pad-paths"
-	HoldPaths        Behaviour = "hold-paths"
+	RelayHonestly    Behaviour = "relay"             // behaves well
+	Withhold         Behaviour = "withhold"          // sends no blocks, headers or certificates
+	AnnounceWithhold Behaviour = "announce-withhold" // announces blocks, and sends none of their data
+	Skimp            Behaviour = "skimp"             // drops two chunks in five
+	Delay            Behaviour = "delay"             // sends data and headers Delay late
+	Drip             Behaviour = "drip"              // sends data at Rate
+	Corrupt          Behaviour = "corrupt"           // changes the bytes that it sends
+	Replay           Behaviour = "replay"            // repeats old headers and chunks
+	FalseTip         Behaviour = "false-tip"         // claims to hold an endless chain
+	FalseCapacity    Behaviour = "false-capacity"    // offers every stripe early, over an idle and huge uplink
+	Foretell         Behaviour = "foretell"          // asks the sequencer's node what follows each block, and tells its victims
+	OmitKeys         Behaviour = "omit-keys"         // leaves a key out of each chunk of state
+	OrphanedBranch   Behaviour = "orphaned-branch"   // serves only a branch that has lost
+	PoisonAddresses  Behaviour = "poison-addresses"  // names its allies, and addresses that lead nowhere
+	FillSlots        Behaviour = "fill-slots"        // takes its victims' inbound slots
+	ChurnSlots       Behaviour = "churn-slots"       // keeps leaving those slots and dialling again
+	Leech            Behaviour = "leech"             // subscribes to and pulls all that it can
+	Flood            Behaviour = "flood"             // sends costly messages that are no lies, at Rate
+	RotateIdentity   Behaviour = "rotate-identity"   // keeps taking new identities
+	WithholdLarge    Behaviour = "withhold-large"    // serves small segments and answers, and withholds those of 128 KiB or more
+	SameStripes      Behaviour = "same-stripes"      // withholds stripes 0 to 39, as do all its allies, and serves the rest
+	Token            Behaviour = "token"             // sends each victim one chunk of each segment, on time, and no more
+	Revoke           Behaviour = "revoke"            // in every third block, revokes all its grants when it sees the first chunk
+	Stall            Behaviour = "stall"             // in every third block, offers at that moment to be 4 s late, and sends one chunk of each segment
+	Backdate         Behaviour = "backdate"          // offers to have every stripe Delay before it does, by default an hour
+	Hoard            Behaviour = "hoard"             // claims a huge uplink, and subscribes to all that it can, but pulls only what it needs
+	FeignAway        Behaviour = "feign-away"        // claims not to follow the relay
+	FeignThin        Behaviour = "feign-thin"        // claims to have 200 kbit/s up
+	TokenBlocks      Behaviour = "token-blocks"      // beside announce-withhold, answers one request of each victim every 30 s, to pass for a supplier
+	Starve           Behaviour = "starve"            // pulls all of every segment, and then asks for the block by hash
+	HoldBack         Behaviour = "hold-back"         // announces the last 256 blocks to whoever joins, so that it waits for their chunks
+	FeignQueue       Behaviour = "feign-queue"       // reports that all datagrams from a victim have queued for a second, and keeps asking so that there are some. Only in the simulator
+	FeignImports     Behaviour = "feign-imports"     // claims to be behind a full shared link, to import every stripe itself, and to have a huge uplink
+	DenySite         Behaviour = "deny-site"         // never says that it is behind a shared link
+	FeignPublisher   Behaviour = "feign-publisher"   // offers what a publisher offers its roots, and pushes each chunk unasked as soon as it has it
+	PushUp           Behaviour = "push-up"           // pushes each chunk back to the victims that it takes the stripe from. With hoard and Stripes those are many
+	DropNonces       Behaviour = "drop-nonces"       // never answers a victim's nonces
+	ChurnNonces      Behaviour = "churn-nonces"      // sends each victim ten new digests a second
+	PadPaths         Behaviour = "pad-paths"         // answers nonces with true paths that are nearly too long to extend
+	HoldPaths        Behaviour = "hold-paths"        // answers nonces after Delay, by default 40 s
 )
 
 // Behaviours lists them all.
@@ -249,7 +249,7 @@ type Region struct {
 	// on a map that is not symmetric, to every region.
 	RTTMs []float64 `yaml:"rtt_ms"`
 	// Bottleneck, unless zero, is the rate each way of a link that all packets
-	// between this region and the others share. Only the simulator has it.
+	// between this region and the others share. It is not emulated across hosts.
 	Bottleneck Rate `yaml:"bottleneck"`
 }
 

@@ -29,7 +29,10 @@ type Costs struct {
 	CPUSpread, DiskSpread float64
 }
 
-// Measured are the costs of the real node; docs/simulator.md says how each was found.
+// Measured are the medians of a real node, from its profiles and from the steps that bench/onenode times.
+// StateWrite is of the store alone, warm. Packet and Wakeup are fitted to real QUIC, Policy is from a profile of the
+// simulator, and Signature is an ordinary figure for Ed25519. A commit is charged three fsyncs, though a node runs two at once.
+// The spreads fit runs in which the worst of 40 to 60 blocks took 1.5 times the median to apply, and 3.5 times to save.
 var Measured = Costs{
 	Job:        100 * time.Microsecond,
 	Signature:  60 * time.Microsecond,

@@ -5,7 +5,7 @@
 //
 //	path     is for a state that                         and                                       see
 //	resume   is sound                                    takes it back to a block that is saved    resume.go, undo.go
-//	patch    has lost parts whose hashes it has          fetches those, and stays at the head      package patch
+//	patch    has lost parts whose hashes it has          fetches those, and stays at the head      patch.go
 //	repair   has any other damage                        keeps what verifies, at a final block     repair.go, finalhead.go
 //	replace  cannot go on                                replays or fetches another beside it      replace.go
 //	skip     has a checkpoint, and gets no next block    fetches a later one beside it             skip.go, pace.go, race.go
