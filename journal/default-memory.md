@@ -35,6 +35,18 @@ It was tried with three processes in one real cgroup of 10 GiB (version 1), each
 Nothing was killed in either. I had guessed that any split would be stable. But a small node leaves more of its budget unused, so the largest took all. Counting the unused shares turns that round, and the nodes slowly even out.
 Their budgets can then exceed what is usable by those unused shares, which the spare memory covers. Version 2, and so `memory.high`, was tested only on copies of its files.
 
+## The sum of the budgets
+
+This is why the process stays within its budget + 256 MiB. The figures are MiB.
+
+| `--memory` | State | Headers | Blocks | Peers | Segments, and cutting chunks | Calls, and their caches | Connections | `--metrics` | An idle node | Sum | Limit on the heap |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 32 | 16 | 8 | 4 | 36 | 48 | 42 | 20 | 20 | 32 | 226 | 240 |
+| 256 | 144 | 20 | 32 | 64 | 48 | 42 | 48 | 20 | 32 | 450 | 464 |
+| 1,024 | 500 | 64 | 128 | 128 | 80 | 132 | 144 | 20 | 32 | 1,228 | 1,232 |
+
+Segments and chunks are counted as measured, at a full block every 2 s. The sum leaves out the further segments of a faster chain or a reorg, a long catch-up's window of diffs, and callers of `--submit` and the admin socket.
+
 ## What it does not cover
 
 - The first GiB is taken without asking, as before. A machine needs that for each node.
