@@ -262,3 +262,6 @@ func (s *Stages) Proved(p Proof) {
 // NeedsProof is true until the node has gone live on a proof that came within MaxHeadAge of its nonce, and again whenever
 // only a new proof can excuse the head's date. The caller should then draw nonces, as a proved block may be invalid, ruled out or never supplied.
 func (s *Stages) NeedsProof() bool { return s.liveness.NeedsProof() }
+
+// LacksCertificate reports whether a proof waits for a certificate that the signer has, and this node has not.
+func (s *Stages) LacksCertificate() bool { return s.liveness.LacksCertificate() }

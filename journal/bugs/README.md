@@ -844,5 +844,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4180](B4180-pipe-called-damaged.md) | A node that began a download again from a pipe stopped, and called the file damaged | fixed |
 | [B4200](B4200-restart-beside-a-thief.md) | Signers that restart beside a thief give up their confirmed blocks for the thief's | open |
 | [B4201](B4201-thiefs-child-of-a-moved-tip.md) | A running group carries on from a thief's blocks until it has signed one after a move | open |
+| [B4240](B4240-certificate-never-comes-from-a-crowded-peer.md) | A new node beside a crowded peer waited minutes for the certificate that its proof named | fixed |
 
 <!-- end of generated text -->

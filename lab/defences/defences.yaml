@@ -21,6 +21,9 @@
 - name: A crowd's claims share one rate of signature checks
   never: 'g.claims.Available(tokenbucket.At(g.env.Now()), claimRate) < 1'
   test: TestACrowdsClaimsShareOneRateOfSignatureChecks
+- name: A crowd round its only honest peer does not keep a node from the certificate that it needs
+  never: 'lacks && g.finality.lacked'
+  test: TestANodeBesideACrowdedPeerSoonGetsTheCertificateThatItsProofNames
 - name: Bytes that miss their hash are refused, and spoil nothing (CVE-2024-52921)
   never: '(body != nil && body.Hash() != h.BodyHash) || (diff != nil && diff.Hash() != h.DiffHash)'
   test: TestBytesThatWereNotSignedAreRefusedAndSpoilNothing

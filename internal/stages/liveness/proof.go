@@ -60,6 +60,11 @@ func (m *Monitor) dropUselessProofs() {
 // NeedsProof is true until the node has been live on a prompt proof, and whenever it wants that renewed.
 func (m *Monitor) NeedsProof() bool { return !m.fresh || m.renewing }
 
+// LacksCertificate reports whether a proof names a final block above all that the node knows to be final.
+func (m *Monitor) LacksCertificate() bool {
+	return slices.ContainsFunc(m.proofs, func(p heldProof) bool { return p.Final.Height > m.finality.Top().Height })
+}
+
 // provedFrom is when the latest nonce was drawn whose proof the head meets, or zero.
 func (m *Monitor) provedFrom() (drawn time.Time) {
 	for _, p := range m.proofs {

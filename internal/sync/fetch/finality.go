@@ -9,12 +9,13 @@ import (
 )
 
 // finality spreads certificates lazily. Each one makes those before it moot, so
-// a node that misses one loses nothing, and flooding one with every block would
-// cost more than all other control traffic together.
+// a node that misses one seldom loses anything, and asks if it would. Flooding
+// one with every block would cost more than all other control traffic together.
 type finality struct {
 	alarm  alarm
 	latest *chain.Certificate
-	burst  int // peers that the next round goes to
+	burst  int  // peers that the next round goes to
+	lacked bool // when askForCertificate last looked
 
 	brought     []*chain.Certificate // by peers, for blocks that end a run of final headers
 	conflicting bool                 // spreadConflict has begun
@@ -64,6 +65,22 @@ func (g *gossip) spreadCertificate() {
 	}
 	g.finality.burst = 0
 	g.finality.alarm.within(certificateGap)
+}
+
+// askForCertificate polls every peer while a proof of freshness waits for a certificate that has had its time to
+// come unasked. A peer with a crowd of others may not draw this node for minutes, and any peer may be the only one that has it.
+func (g *gossip) askForCertificate() {
+	lacks := g.chain.LacksCertificate()
+	// Defence: a crowd round its only honest peer does not keep a node from the certificate that it needs.
+	if lacks && g.finality.lacked {
+		gap := g.roundTime()
+		for _, s := range g.suppliers {
+			if g.env.Now().Sub(s.polledAt) >= gap {
+				g.poll(s)
+			}
+		}
+	}
+	g.finality.lacked = lacks
 }
 
 func (g *gossip) sendCertificate(s *supplier, c *chain.Certificate) {
