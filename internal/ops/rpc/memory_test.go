@@ -75,7 +75,7 @@ func (r *rig) subscribeAndStall() {
 // by megabytes of stack. That is charged to nobody, and only halves at each collection.
 func TestNestedBracketsLeaveAConnectionNoLargeStack(t *testing.T) {
 	const connections = 1000
-	// docs/threat-model.md: "96 MiB, and 12,288 connections of 30 to 50 KB each".
+	// Calls share 96 MiB, and a connection takes 30 to 50 KB.
 	const bound = 96<<20 + connections*50_000
 	r := start(t)
 	r.step(1)
