@@ -160,6 +160,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [second-client.md](second-client.md) | What writing a client from the specification alone found |
 | **The code** | |
 | [structure.md](structure.md) | Splitting the stages, and showing that nothing else changed |
+| [smaller-manual.md](smaller-manual.md) | The manual's size, what was cut from it, and where that is now |
 | [stage-interface.md](stage-interface.md) | Driving every stage through one interface |
 | [folded-headers.md](folded-headers.md) | One fork choice for all unfinalized headers, in bounded memory |
 | **Instruments** | |
