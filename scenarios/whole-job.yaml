@@ -1,7 +1,7 @@
 about: >
-  All at once, on one machine of 32 cores: five real signers, 3 GB of state, one cold node, and the peak, in which the leader
+  All at once, on one machine of 32 cores: five real signers, 1 GB of state, one cold node, and the peak, in which the leader
   loses power, its successor freezes a second later, the key rotates, and 20 blocks are unwound.
-  It needs --backend local, and --limit-memory bench/limited.sh for the cold node.
+  Run it with bench/whole-job.sh, which gives the cold node the disk to itself. The others' files are in memory, so they add 2 ms to each fsync.
 warmup: 40s
 blocks: 800
 settle: 10s
@@ -10,15 +10,15 @@ network:
 chain:
   interval: 100ms
   finality_lag: 18000
-  history: [{blocks: 90000, kind: history}]
+  history: [{blocks: 30000, kind: history}]
   eras:
     - {blocks: 100, bytes: 128KiB, writes: 500}
     - {blocks: 700, kind: full}
 nodes:
-  - {name: warm, count: 4, cores: 8}
-  - {name: cold, cores: 8, memory: 750MB, region: eu, links: [{down: 300Mbit, up: 100Mbit}]}
-  - {name: first, role: sequencer, signer: true, region: us-east, cores: 8, links: [{down: 1Gbit}]}
-  - {name: others, count: 4, signer: true, region: us-east, cores: 8, links: [{down: 1Gbit}]}
+  - {name: warm, count: 2, cores: 8, fsync: 2ms}
+  - {name: cold, cores: 8, memory: 873MB, state_memory: 53MB, region: eu, links: [{down: 300Mbit, up: 100Mbit}]} # a 19th of the state, and 820 MB
+  - {name: first, role: sequencer, signer: true, region: us-east, cores: 8, fsync: 2ms, links: [{down: 1Gbit}]}
+  - {name: others, count: 4, signer: true, region: us-east, cores: 8, fsync: 2ms, links: [{down: 1Gbit}]}
 queries: {per_second: 50}
 events:
   - {name: failover, do: power-cut, leader: true, at: 30050ms, for: 10s}

@@ -19,6 +19,7 @@ import (
 // realFlags are for the local backend.
 type realFlags struct {
 	Dir         string `group:"Real processes" type:"path" help:"Keep the nodes' data and logs in this empty directory."`
+	ColdDir     string `group:"Real processes" type:"path" help:"Keep those of nodes with a memory limit in this one, which may be on another disk."`
 	NodeProgram string `group:"Real processes" type:"existingfile" placeholder:"FILE" help:"Take the nodes from another build of tessel-lab, such as an older commit's."`
 	LimitMemory string `group:"Real processes" type:"existingfile" placeholder:"FILE" help:"Make a group's memory include the page cache, with a program such as bench/limited.sh."`
 	// These two show where a node's time goes and what it decides. They are off because they cost
@@ -38,7 +39,7 @@ type realFlags struct {
 
 func (c *runCommand) runReal(ctx context.Context, plan *scenario.Plan) (*record.Run, error) {
 	opts := local.Options{
-		Dir: c.Dir, LimitMemory: c.LimitMemory, Verbose: c.Verbose, Profile: c.ProfileNodes, Progress: os.Stderr,
+		Dir: c.Dir, ColdDir: c.ColdDir, LimitMemory: c.LimitMemory, Verbose: c.Verbose, Profile: c.ProfileNodes, Progress: os.Stderr,
 		Bare: labnode.Transport(c.Bare), Shipped: c.Shipped, Journal: c.Journal, Index: c.HostIndex, Start: c.Start,
 	}
 	program, err := os.Executable()

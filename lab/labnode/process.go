@@ -23,6 +23,7 @@ import (
 	"github.com/tessel-network/tessel/internal/core"
 	"github.com/tessel-network/tessel/internal/net/p2p"
 	"github.com/tessel-network/tessel/internal/seams"
+	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/lab/adversary"
 	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/lab/netem"
@@ -155,6 +156,9 @@ func (p *process) config() node.Config {
 	if g.Memory > 0 { // what an operator would set on a machine of that size
 		cfg.MemoryBytes = int(g.Memory) * 2 / 3
 		pin(p.Index, g.Cores)
+	}
+	if g.StateMemory > 0 {
+		seams.Of(&cfg).State = func(o *statedb.Options) { o.MemoryBytes, o.PageCacheBytes, o.Grant = int(g.StateMemory), 1, nil }
 	}
 	cfg.TuneRuntime()
 	return cfg

@@ -43,11 +43,11 @@ func (r *run) runStep(ctx context.Context, number int, step scenario.Step) {
 		targets = r.targets(step)
 		r.each(ctx, targets, func(m *member) { m.backUp(number) })
 	}
-	if !r.sleepUntil(ctx, step.At) || (e.Progress > 0 && !r.awaitProgress(ctx, e)) {
+	if !r.sleepUntil(ctx, step.At) || (e.Progress > 0 && !r.awaitProgress(ctx, e)) || (e.Leader && !r.signers.awaitLeader(ctx)) {
 		return
 	}
 	at := step.At
-	if e.Progress > 0 {
+	if e.Progress > 0 || e.Leader {
 		at = r.now()
 	}
 	if targets == nil {

@@ -160,7 +160,7 @@ func (t *template) handOut(ctx context.Context, head chain.Ref, members []*membe
 		return err
 	}
 	for _, m := range members {
-		if err := faultfs.Copy(m.dir, t.dir); err != nil {
+		if err := m.copyDir(m.dir, t.dir); err != nil {
 			return err
 		}
 	}

@@ -105,7 +105,7 @@ func (r *run) writeHistory(ctx context.Context) error {
 	}
 	for _, m := range r.members {
 		if m.Group.Data == scenario.AllData {
-			if err := faultfs.Copy(m.dir, dir); err != nil {
+			if err := m.copyDir(m.dir, dir); err != nil {
 				return err
 			}
 		}

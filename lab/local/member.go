@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/lab/check"
+	"github.com/tessel-network/tessel/lab/faultfs"
 	"github.com/tessel-network/tessel/lab/labnode"
 	"github.com/tessel-network/tessel/lab/record"
 	"github.com/tessel-network/tessel/lab/scenario"
@@ -27,6 +28,7 @@ type member struct {
 	*scenario.Node
 	r       *run
 	dir     string
+	copyDir func(to, from string) error // gives it the history
 	chores  chan func()
 	checker *check.Node // nil if the node is hostile
 
@@ -53,8 +55,12 @@ type member struct {
 
 func newMember(r *run, n *scenario.Node) *member {
 	mbit := func(rate scenario.Rate) float64 { return float64(rate) / float64(scenario.Mbit) }
+	dir, copyDir := r.Dir, faultfs.Copy
+	if r.ColdDir != "" && n.Group.Memory > 0 {
+		dir, copyDir = r.ColdDir, faultfs.CopyCold
+	}
 	return &member{
-		Node: n, r: r, dir: filepath.Join(r.Dir, fmt.Sprint("node-", n.Index)), chores: make(chan func(), maxChores),
+		Node: n, r: r, dir: filepath.Join(dir, fmt.Sprint("node-", n.Index)), copyDir: copyDir, chores: make(chan func(), maxChores),
 		faults: labnode.Faults{Attack: n.Group.Attack, Link: n.Link},
 		record: &record.Node{
 			Index: n.Index, Group: n.Group.Name, Region: r.plan.Network.Regions[n.Region].Name, Host: r.Index,

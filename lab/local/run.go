@@ -44,6 +44,8 @@ type Options struct {
 	LimitMemory string
 	// Dir holds data and logs. If it is empty they are temporary.
 	Dir string
+	// ColdDir, if set, holds those of the nodes whose group has a memory limit. It may be on another disk.
+	ColdDir string
 
 	// Hosts, for a run on many, are their addresses. Each takes the port given,
 	// for UDP and TCP, one after it for each of its nodes, and up to ten before it for signers.
@@ -191,10 +193,15 @@ func (r *run) prepare(ctx context.Context) error {
 			return err
 		}
 	}
-	if old, _ := os.ReadDir(r.Dir); len(old) > 0 && earlier == nil {
-		return fmt.Errorf("%s is not empty", r.Dir)
+	for _, dir := range []string{cmp.Or(r.ColdDir, r.Dir), r.Dir} {
+		if old, _ := os.ReadDir(dir); len(old) > 0 && earlier == nil {
+			return fmt.Errorf("%s is not empty", dir)
+		}
+		if err := os.MkdirAll(dir, 0o755); err != nil {
+			return err
+		}
 	}
-	if err := errors.Join(os.MkdirAll(r.Dir, 0o755), os.WriteFile(r.groupFile(), groups.Bytes(), 0o644)); err != nil {
+	if err := os.WriteFile(r.groupFile(), groups.Bytes(), 0o644); err != nil {
 		return err
 	}
 	r.chain = newSequencer(r)

@@ -77,6 +77,18 @@ func (s *signers) run(ctx context.Context) {
 	}
 }
 
+// awaitLeader waits until the last member to have signed is running, so that a second fault hits the successor however late it takes over.
+func (s *signers) awaitLeader(ctx context.Context) bool {
+	for {
+		if state := s.r.byIndex[int(s.leader.Load())].lastStep().State; state != record.Down && state != record.Paused {
+			return true
+		}
+		if !s.r.sleepUntil(ctx, s.r.now()+pollSigned) {
+			return false
+		}
+	}
+}
+
 func (s *signers) read(ctx context.Context, host int) {
 	for next := 0; ctx.Err() == nil; {
 		headers, err := s.own.fetch(ctx, host, next)

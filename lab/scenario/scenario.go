@@ -124,6 +124,9 @@ type Group struct {
 	Cores  int           `yaml:"cores"`
 	Memory Bytes         `yaml:"memory"` // zero: no limit
 	Fsync  time.Duration `yaml:"fsync"`  // added to each fsync
+	// StateMemory, on real processes, replaces the state's share of the budget, and has the state read past the page cache.
+	// A node's other shares do not shrink with its state, so Memory alone cannot make a small state cold.
+	StateMemory Bytes `yaml:"state_memory"`
 
 	Attack Attack `yaml:"attack"`
 }
