@@ -5,6 +5,7 @@ package main
 import (
 	"maps"
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -51,6 +52,16 @@ func check(t *testing.T, err error) {
 	}
 }
 
+// needs skips a test on a machine that has only Go.
+func needs(t *testing.T, programs ...string) {
+	t.Helper()
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+}
+
 func TestEveryTestOfAModuleIsFoundAndEveryWayToFailCounts(t *testing.T) {
 	testmark.Long(t)
 	module := t.TempDir()
@@ -81,6 +92,7 @@ func TestEveryTestOfAModuleIsFoundAndEveryWayToFailCounts(t *testing.T) {
 }
 
 func TestAScriptIsJudgedByItsExitCodeAndLeavesNoProcessBehind(t *testing.T) {
+	needs(t, "sh", "sleep")
 	for script, want := range map[string]status{"true": passed, "echo SKIPPED: no root": skipped, "echo SKIPPED: no root; exit 3": failed} {
 		j := &job{realClock: true, command: []string{"sh", "-c", "sleep 600 & echo $!; " + script}}
 		r := j.run(t.Context(), nil, t.TempDir(), time.Minute)

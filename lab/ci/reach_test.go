@@ -77,6 +77,7 @@ func TestAChangeReachesTestsThroughImportsModulesProgramsAndFiles(t *testing.T) 
 }
 
 func TestTheChangesAreAllThatTheBaseLacks(t *testing.T) {
+	needs(t, "sh", "git")
 	checkout(t, map[string]string{"moved": "a", "edited": "b", "same": "c", "theirs": "d", ".gitignore": "ignored"})
 	_, err := output("sh", "-ec", `
 		export GIT_CONFIG_GLOBAL=/dev/null
