@@ -845,5 +845,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4200](B4200-restart-beside-a-thief.md) | Signers that restart beside a thief give up their confirmed blocks for the thief's | open |
 | [B4201](B4201-thiefs-child-of-a-moved-tip.md) | A running group carries on from a thief's blocks until it has signed one after a move | open |
 | [B4240](B4240-certificate-never-comes-from-a-crowded-peer.md) | A new node beside a crowded peer waited minutes for the certificate that its proof named | fixed |
+| [B4340](B4340-tests-need-a-shell-and-git.md) | `go test ./...` failed on a machine that has only Go | fixed |
 
 <!-- end of generated text -->
