@@ -1,5 +1,5 @@
 about: >
-  The peak on 16 hosts of eight cores, whose links are shaped from outside, for --bare and --shipped. Every node has 3 GB
+  The peak on 16 hosts of eight cores, whose links are shaped from outside, for --bare and --shipped. Every node has 2 GB
   of state, and three are cold, which needs --limit-memory. The leader freezes, so its connections go silent.
 warmup: 45s
 blocks: 600
@@ -7,7 +7,7 @@ settle: 5s
 chain:
   interval: 100ms
   finality_lag: 18000
-  history: [{blocks: 90000, kind: history}]
+  history: [{blocks: 60000, kind: history}]
   eras:
     - {blocks: 100, bytes: 128KiB, writes: 500}
     - {blocks: 500, kind: full}
@@ -15,7 +15,7 @@ nodes:
   - {name: primary, role: sequencer, signer: true, region: us-east, cores: 8, links: [{down: 1Gbit}]}
   - {name: near, signer: true, region: us-east, cores: 8, links: [{down: 1Gbit}]}
   - {name: far, signer: true, region: eu, cores: 8, links: [{down: 1Gbit}]}
-  - {name: cold, count: 3, region: eu, cores: 8, memory: 1250MB, links: [{down: 500Mbit}]}
+  - {name: cold, count: 3, region: eu, cores: 8, memory: 900MB, links: [{down: 500Mbit}]}
   - {name: eu, count: 2, region: eu, cores: 8, links: [{down: 500Mbit}]}
   - {name: us-east, count: 2, region: us-east, cores: 8, links: [{down: 500Mbit}]}
   - {name: us-west, count: 2, region: us-west, cores: 8, links: [{down: 500Mbit}]}
