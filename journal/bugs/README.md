@@ -846,5 +846,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4201](B4201-thiefs-child-of-a-moved-tip.md) | A running group carries on from a thief's blocks until it has signed one after a move | open |
 | [B4240](B4240-certificate-never-comes-from-a-crowded-peer.md) | A new node beside a crowded peer waited minutes for the certificate that its proof named | fixed |
 | [B4340](B4340-tests-need-a-shell-and-git.md) | `go test ./...` failed on a machine that has only Go | fixed |
+| [B4380](B4380-probes-waited-for-the-list-of-headers.md) | On links shaped from outside, the lab counted its own polling as a node's lag | fixed |
 
 <!-- end of generated text -->

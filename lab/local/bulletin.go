@@ -3,8 +3,8 @@ package local
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -56,22 +56,40 @@ func (b *bulletin[T]) add(items ...T) {
 func (b *bulletin[T]) fetch(ctx context.Context, host, first int) (items []T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, submitTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/?from=%d", b.r.Hosts[host], first), nil)
+	err = b.read(ctx, host, fmt.Sprint("from=", first), func(some []T) { items = some })
+	return items, err
+}
+
+// follow hands over that list as it grows, one flight after each item is added, until the connection fails.
+func (b *bulletin[T]) follow(ctx context.Context, host, first int, take func([]T)) error {
+	return b.read(ctx, host, fmt.Sprint("follow=1&from=", first), take)
+}
+
+func (b *bulletin[T]) read(ctx context.Context, host int, query string, take func([]T)) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("http://%s/?%s", b.r.Hosts[host], query), nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	response, err := direct.Do(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	err = json.NewDecoder(response.Body).Decode(&items)
-	return items, errors.Join(err, response.Body.Close())
+	defer response.Body.Close()
+	for batches := json.NewDecoder(response.Body); ; {
+		var items []T
+		if err := batches.Decode(&items); err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		take(items)
+	}
 }
 
 // direct uses no proxy, whatever the environment names.
 var direct = http.Client{Transport: new(http.Transport)}
 
-// ServeHTTP waits until an item is known, and sends it with all later ones.
+// ServeHTTP waits until an item is known, and sends it with all later ones. To a follower it goes on doing so.
 func (b *bulletin[T]) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	first, err := strconv.ParseUint(request.FormValue("from"), 10, 31)
 	if err != nil {
@@ -82,7 +100,10 @@ func (b *bulletin[T]) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		known, grown := b.from(int(first))
 		if len(known) > 0 {
 			_ = json.NewEncoder(w).Encode(known) // the other host asks again
-			return
+			if request.FormValue("follow") == "" || http.NewResponseController(w).Flush() != nil {
+				return
+			}
+			first += uint64(len(known))
 		}
 		select {
 		case <-grown:

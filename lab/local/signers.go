@@ -89,16 +89,15 @@ func (s *signers) awaitLeader(ctx context.Context) bool {
 	}
 }
 
+// read follows another host's headers. A probe waits for the header of what it saw, so a late one would count as the node's lag.
 func (s *signers) read(ctx context.Context, host int) {
-	for next := 0; ctx.Err() == nil; {
-		headers, err := s.own.fetch(ctx, host, next)
-		if err != nil {
-			s.r.sleepUntil(ctx, s.r.now()+pollSigned)
-		}
-		for _, raw := range headers {
-			s.learn(raw)
-			next++
-		}
+	for next := 0; s.r.sleepUntil(ctx, s.r.now()+pollSigned); {
+		_ = s.own.follow(ctx, host, next, func(headers []chain.Bytes) { // the host may not be listening yet
+			for _, raw := range headers {
+				s.learn(raw)
+			}
+			next += len(headers)
+		})
 	}
 }
 
