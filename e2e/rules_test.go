@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -303,6 +305,85 @@ func (k *keyholders) leaveAWrongCertificate() {
 	}
 	k.goesOn()
 	k.awaitFinal(k.tip(k.t))
+}
+
+// restartSigners stops them all, and starts them again after something else.
+func (k *keyholders) restartSigners(meanwhile func()) {
+	for i := range k.Signers {
+		k.kill(i)
+	}
+	meanwhile()
+	for i := range k.Signers {
+		k.start(i)
+	}
+}
+
+// awaitUnadopted returns the block that the status names, once the watcher has had 20 blocks in which to certify that, and has not.
+func (k *keyholders) awaitUnadopted(finalityLag uint64) (block string) {
+	await(k.t, "advice to adopt a block", func() bool {
+		text, _ := k.command(0, "status")
+		_, rest, found := strings.Cut(string(text), "`tessel group adopt ")
+		block, _, _ = strings.Cut(rest, "`")
+		return found
+	})
+	digits, _, _ := strings.Cut(block, ":")
+	height, err := strconv.ParseUint(digits, 10, 64)
+	check(k.t, err)
+	awaitStatus(k.t, k.sequencer, "more blocks", func(s api.Status) bool {
+		if s.Certified.Height >= height {
+			k.t.Fatalf("block %s is certified, and nobody has adopted block %s", s.Certified, block)
+		}
+		return s.Head.Height >= height+finalityLag+20
+	})
+	return block
+}
+
+func TestAWatcherCertifiesNoBlockThatRestartedSignersHaveFoundUntilItIsAdopted(t *testing.T) {
+	testmark.Slow(t)
+	t.Parallel()
+	k := &keyholders{signerGroup: &signerGroup{t: t, network: startDevnet(t, "--signers", "3", "--nodes", "1", "--history", "15", "--interval", "100ms", "--block-bytes", "4000", "--finality-lag", "10")}}
+	k.goesOn()
+	k.awaitFinal(20) // past the blocks that the devnet has signed before it founded the group
+	k.tessel("keygen", k.key("second"))
+	k.tessel("keygen", k.key("finality2"))
+	// forge signs a heavy child of a block with a key of the devnet's, as its thief would, and as signers would that then lost it.
+	forge := func(key crypto.Signer, height uint64) string {
+		parent, err := k.sequencer.Header(t.Context(), api.AtHeight(height))
+		check(t, err)
+		diff := chain.NewDiff(nil)
+		b, err := seal.Sequencer{Key: key}.Seal(seal.Draft{Parent: parent, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: parent.StateRoot, AddWeight: 1 << 20})
+		check(t, err)
+		check(t, k.admin(0).SubmitBlock(t.Context(), b.Block))
+		awaitStatus(t, k.sequencer, "the foreign block", func(s api.Status) bool { return s.Head == b.Header.Ref() })
+		return fmt.Sprint(b.Header.Height, ":", b.Header.Hash())
+	}
+	wantNamed := func(want string) {
+		if named := k.awaitUnadopted(10); named != want {
+			t.Fatalf("the status names block %s, and not %s", named, want)
+		}
+	}
+
+	var foreign string
+	last := k.pause()
+	k.restartSigners(func() { foreign = forge(refchain.NewNetwork(1).SequencerKey, last.Height-2) })
+	wantNamed(foreign)
+	file := k.record("--sequencer", fmt.Sprint(last.Height+1, ":", k.key("second")), "--final-height", fmt.Sprint(last.Height), "--finality", k.key("finality2"))
+	k.tessel("rules", "sign", file, "--key", k.key("finality2"), "--certify", fmt.Sprint(last.Height, ":", last.Hash))
+	k.submit(file, "--force")
+	k.awaitFinal(last.Height + 5)
+	if h, err := k.nodes[0].Header(t.Context(), api.AtHeight(last.Height)); err != nil || h.Ref() != last {
+		t.Fatalf("the confirmed block %s is not final: %v", last, err)
+	}
+	k.goesOn()
+
+	second, err := seal.ReadKey(k.key("second"))
+	check(t, err)
+	last = k.pause()
+	k.restartSigners(func() { foreign = forge(second, last.Height) })
+	wantNamed(foreign)
+	k.atSigners("group", "adopt", foreign)
+	k.awaitFinal(k.tip(t))
+	k.goesOn()
 }
 
 func TestALoneSignerAndANodeWithoutPeersTakeARecord(t *testing.T) {

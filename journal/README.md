@@ -178,6 +178,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [group-membership.md](group-membership.md) | Keeping a majority one of the whole group while its members change |
 | [runbooks-under-faults.md](runbooks-under-faults.md) | The group's procedures, followed with faults at their steps |
 | [settled-finality.md](settled-finality.md) | A watcher has the signers settle a block before it signs, and no node counts its peers |
+| [adopting-blocks.md](adopting-blocks.md) | Signers settle only what their journal has signed, or an operator has adopted |
 | [fitness-to-lead.md](fitness-to-lead.md) | A member keeps the lead only while it shows that it can build |
 | [emptying-a-state.md](emptying-a-state.md) | One place emptied a state, and only on a named proof. **Replaced** by [replacing-a-state](replacing-a-state.md) |
 | [replacing-a-state.md](replacing-a-state.md) | No state is deleted before its replacement's root is checked |

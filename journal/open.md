@@ -7,12 +7,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 <!-- generated from journal/bugs by go generate -->
 
-**These lose data, or give a wrong answer.**
-
-| | What is left, and how to avoid it | State | Promise |
-|---|---|---|---|
-| [B4200](bugs/B4200-restart-beside-a-thief.md) | If the sequencer's key is stolen, and a majority or a lone signer then restarts, the signers take the thief's heavier branch for their own. A watcher then makes it final, and no record undoes that. Stop the watcher first, as [the runbook](../docs/keys.md#revoke-a-stolen-key) says. | open | P91 |
-
 **These stop the chain or finality.**
 
 | | What is left, and how to avoid it | State | Promise |
@@ -63,7 +57,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B3930](bugs/B3930-reorg-below-a-synced-state.md) | After `--client-sync`, a reorg that goes over 64 blocks below the head that geth was given leaves it stuck, until its data is deleted. Reads are refused meanwhile. | open | docs/execution-clients.md |
 | [B3971](bugs/B3971-streamed-block-waits-for-two-leaders.md) | With streaming, if a leader and its successor are lost a second apart at the peak, a block can be about 3 s late at every node. Whole blocks, the default, stayed under 2 s. | open | results/simulated.md |
 | [B4036](bugs/B4036-newcomers-starve-behind-a-cap.md) | If their subscriptions to new blocks take all of the cap, little is left for the old blocks that they need first. | open | docs/operating.md |
-| [B4201](bugs/B4201-thiefs-child-of-a-moved-tip.md) | Between carrying on from its nodes' head, or an `Unwind` to a final block, and its own next block, a group adopts what a thief of its key adds there. A watcher then makes that final. Build a block at once after either. | open | P91 |
 
 <!-- end of generated text -->
 

@@ -60,5 +60,5 @@ It needs `/dev/net/tun` and root. Its programs are in util-linux and iproute2, w
 A third tester (a model) read them, and ran single tests on a fake clock and one node in a test's process. It ran no theft on real processes.
 The tests of B4160 to B4162 in `sequencer` fail when the fixes are taken out. Of what stayed:
 
-- Carrying on from a thief's blocks breaks P91, and is open as [B4200](bugs/B4200-restart-beside-a-thief.md) and [B4201](bugs/B4201-thiefs-child-of-a-moved-tip.md).
+- Carrying on from a thief's blocks breaks P91, and became [B4200](bugs/B4200-restart-beside-a-thief.md) and [B4201](bugs/B4201-thiefs-child-of-a-moved-tip.md).
 - No record makes a block final, so a node may ignore the certificate of an unchanged key. The runbook says so, and `TestARecordThatKeepsTheFinalityKeyMakesNoBlockFinal` holds it.

@@ -235,7 +235,7 @@ func (m *member) checkMistakes(ctx context.Context, status api.Status, d *journa
 	if certified != nil && (rekeys || certified.Block.Height > highestFinal(status).Height) {
 		err := errNotBuilding
 		if tip := m.journal.State().Base; tip != nil {
-			err = commands{m}.checkSettleable(ctx, tip.Ref(), certified.Block)
+			err = commands{m}.checkSettleable(ctx, tip.Ref(), certified.Block, false)
 		}
 		switch {
 		case err == nil && certified.Block.Height > d.Settled.Height:

@@ -13,6 +13,7 @@ import (
 // Settle commits the signer to a block, before a certificate is signed for that. It succeeds only if
 // the block is on the journal's chain or is final, and once an entry that says so is committed.
 // From then on only a certificate from elsewhere takes the chain off that block.
+// It settles nothing at or above a block that the signer has carried on from, and its journal has not signed, until Adopt.
 //
 // Any goroutine may call it, at any member; group.At offers it to other processes. It may be repeated after any
 // error. One that matches api.ErrRejected has changed nothing, and any other wraps ErrUndecided.
@@ -21,12 +22,27 @@ func (s *Sequencer) Settle(ctx context.Context, block chain.Ref) error {
 	return s.log.Settle(ctx, block)
 }
 
+// Adopt is Settle at an operator's word that a block and its ancestors are no thief's. A signer that is new, or may have been
+// restored, carries on from its node's head. But to it the blocks that it has lost look like those of a stolen key.
+// So never call it from a watcher or a start script. See journal/adopting-blocks.md.
+func (s *Sequencer) Adopt(ctx context.Context, block chain.Ref) error {
+	return s.log.Adopt(ctx, block)
+}
+
 // commands are carried out by a leader. They run beside the caller's goroutine, so they never use the state.
 type commands struct{ *member }
 
 var errNotBuilding = errors.New("the signer is not open, or the group's leader has not taken over; try again, or read the status")
 
 func (c commands) Settle(ctx context.Context, block chain.Ref) error {
+	return c.settleBlock(ctx, block, false)
+}
+
+func (c commands) Adopt(ctx context.Context, block chain.Ref) error {
+	return c.settleBlock(ctx, block, true)
+}
+
+func (c commands) settleBlock(ctx context.Context, block chain.Ref, adopted bool) error {
 	refused := func(err error) error { return refusal("settling", block, err) }
 	a := &c.next
 	a.lock()
@@ -37,7 +53,7 @@ func (c commands) Settle(ctx context.Context, block chain.Ref) error {
 	} else if tip == nil {
 		return refused(errNotBuilding)
 	}
-	if err := c.checkSettleable(ctx, tip.Ref(), block); err != nil { // without the lock, so that blocks go on
+	if err := c.checkSettleable(ctx, tip.Ref(), block, adopted); err != nil { // without the lock, so that blocks go on
 		return refused(err)
 	}
 	a.lock()
@@ -74,7 +90,8 @@ func (c commands) decide(ctx context.Context, decisions journal.Decisions) error
 }
 
 // checkSettleable fails unless a block is final, or is on a tip's chain and that agrees with finality.
-func (c commands) checkSettleable(ctx context.Context, tip, block chain.Ref) error {
+// Unless it is adopted, the journal must also have signed all that would become final with it.
+func (c commands) checkSettleable(ctx context.Context, tip, block chain.Ref, adopted bool) error {
 	status, err := c.cfg.Node.Status(ctx)
 	final := highestFinal(status)
 	for known := range c.parents.Range {
@@ -107,10 +124,14 @@ func (c commands) checkSettleable(ctx context.Context, tip, block chain.Ref) err
 	if block.Height >= final.Height { // so the chain is walked once
 		tip = block
 	}
-	if kept, err := c.descends(ctx, tip, final); err != nil || kept {
+	if kept, err := c.descends(ctx, tip, final); err != nil {
 		return err
+	} else if !kept {
+		return fmt.Errorf("block %s is final, and the signer's chain does not have it", final)
+	} else if adopted || c.cfg.NoJournal { // which keeps no record of what it has signed
+		return nil
 	}
-	return fmt.Errorf("block %s is final, and the signer's chain does not have it", final)
+	return c.journal.CheckSigned(block, final)
 }
 
 // descends reports whether a block is another, or its descendant. It goes by hashes, so a reorg at the node cannot mislead it.

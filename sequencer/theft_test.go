@@ -1,14 +1,16 @@
 package sequencer_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
-// wantThiefLeft fails if a signer builds on a stolen block, or settles it for the watcher.
+// wantThiefLeft fails if a signer settles a stolen block for the watcher, or a block of its own on top of that.
 func (g *fakeGroup) wantThiefLeft(m *fakeMember, stolen *chain.Block) {
 	g.Helper()
 	if m.Sequencer == nil { // it has refused to open
@@ -16,8 +18,12 @@ func (g *fakeGroup) wantThiefLeft(m *fakeMember, stolen *chain.Block) {
 	}
 	_, _ = m.Extend(g.Context(), emptyDraft())
 	for range 20 {
-		if g.elect(m); m.leads() && m.Settle(g.Context(), stolen.Header.Ref()) == nil {
+		if g.elect(m); !m.leads() {
+			continue
+		} else if m.Settle(g.Context(), stolen.Header.Ref()) == nil {
 			g.Fatal("it has settled the thief's block", stolen.Header.Ref())
+		} else if own := m.Head(); own.Height > stolen.Header.Height && m.Settle(g.Context(), own.Ref()) == nil {
+			g.Fatal("it has settled a descendant of the thief's block:", own.Ref())
 		}
 	}
 }
@@ -32,7 +38,6 @@ func (g *fakeGroup) spreadChildOf(parent *chain.Header) *chain.Block {
 }
 
 func TestRestartedSignersSettleNoThiefsRivalOfTheirConfirmedBlock(t *testing.T) {
-	testmark.KnownBug(t, "B4200")
 	withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {
 		fork := m.seal(1)
 		g.wantNodesAt(m.seal(1))
@@ -43,7 +48,6 @@ func TestRestartedSignersSettleNoThiefsRivalOfTheirConfirmedBlock(t *testing.T) 
 }
 
 func TestARunningGroupSettlesNoThiefsChildOfABlockThatItCarriedOnFrom(t *testing.T) {
-	testmark.KnownBug(t, "B4201")
 	withGroup(t, false, func(g *fakeGroup, m, _, _ *fakeMember) {
 		lost := g.spreadChildOf(m.seal(1)) // here it stands for a block of the group's own
 		g.check(g.tryAgain(m))
@@ -52,7 +56,6 @@ func TestARunningGroupSettlesNoThiefsChildOfABlockThatItCarriedOnFrom(t *testing
 }
 
 func TestARunningGroupSettlesNoThiefsChildOfAFinalBlockToWhichItHasUnwound(t *testing.T) {
-	testmark.KnownBug(t, "B4201")
 	withGroup(t, false, func(g *fakeGroup, m, _, _ *fakeMember) {
 		final := m.seal(2)
 		g.wantNodesAt(final)
@@ -63,6 +66,87 @@ func TestARunningGroupSettlesNoThiefsChildOfAFinalBlockToWhichItHasUnwound(t *te
 		g.check(m.Unwind(final))
 		stolen := g.spreadChildOf(final)
 		g.wantThiefLeft(m, g.spreadChildOf(stolen.Header)) // as high as the blocks that it has left
+	})
+}
+
+func (g *fakeGroup) wantAdoptionAskedFor(m *fakeMember, block, named *chain.Header) {
+	g.Helper()
+	err := m.Settle(g.Context(), block.Ref())
+	if g.wantError(err, fmt.Sprintf("`tessel group adopt %d:%s`", named.Height, named.Hash())); !errors.Is(err, api.ErrRejected) {
+		g.Fatal("it does not say that nothing has changed:", err)
+	}
+}
+
+func TestBlocksThatWereCarriedOnFromAreSettledOnlyOnceAdopted(t *testing.T) {
+	withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {
+		fork := m.seal(2)
+		first := g.spreadChildOf(fork).Header
+		lost := g.spreadChildOf(first).Header
+		g.check(g.tryAgain(m))
+		own := m.seal(3)
+		for range 2 { // a restart does not end the wait
+			for _, block := range []*chain.Header{first, lost, own} {
+				g.wantAdoptionAskedFor(m, block, lost)
+			}
+			g.check(m.Settle(g.Context(), fork.Ref()))
+			g.check(g.tryAgain(m))
+		}
+		g.wantError(m.Adopt(g.Context(), g.foreignChild(fork, 1).Header.Ref()), "not on the signer's chain")
+		g.check(m.Adopt(g.Context(), first.Ref()))
+		g.wantAdoptionAskedFor(m, own, lost)
+		g.check(m.Adopt(g.Context(), lost.Ref()))
+		g.check(g.tryAgain(m))
+		g.wantError(m.Unwind(first), "is settled")
+		g.check(m.Settle(g.Context(), own.Ref()))
+
+		stolen := g.spreadChildOf(own).Header
+		g.check(g.tryAgain(m))
+		g.check(m.Adopt(g.Context(), lost.Ref())) // as by a command that was repeated
+		g.wantAdoptionAskedFor(m, m.seal(1), stolen)
+	})
+}
+
+func TestACertificateOrAnUnwindEndsTheWaitForAnAdoption(t *testing.T) {
+	for _, certified := range []bool{false, true} {
+		withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {
+			fork := m.seal(2)
+			lost := g.spreadChildOf(fork).Header
+			g.check(g.tryAgain(m))
+			g.wantAdoptionAskedFor(m, m.seal(1), lost)
+			if certified {
+				m.node.set(func() { m.node.final = lost.Ref() })
+			} else {
+				g.check(m.Unwind(fork))
+			}
+			g.check(m.Settle(g.Context(), m.seal(2).Ref()))
+		})
+	}
+}
+
+func TestSignersWithEmptyJournalsSettleNoBlockOfTheirNodesUntilItIsAdopted(t *testing.T) {
+	withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {
+		found := g.spreadChildOf(network.Genesis.Block().Header).Header
+		g.check(g.tryAgain(m))
+		own := m.seal(1)
+		g.wantAdoptionAskedFor(m, own, found)
+		g.check(m.Adopt(g.Context(), found.Ref()))
+		g.check(m.Settle(g.Context(), own.Ref()))
+	})
+}
+
+func TestRestartedSignersThatHaveBuiltOnAThiefCanStillRevokeItsKey(t *testing.T) {
+	withRules(t, func(g *fakeGroup, m *fakeMember) {
+		last := m.seal(2)
+		stolen := g.spreadChildOf(last).Header
+		g.check(g.tryAgain(m))
+		own := m.seal(2)
+		g.wantAdoptionAskedFor(m, own, stolen)
+		g.wantRefusal(m, recordFor(1, 0, nil, finalityKey(nextFinalityKey, own.Ref())), false, "tessel group adopt")
+		g.check(m.SubmitRules(g.Context(), recordFor(2, stolen.Height, nextKey), true))
+		next := m.seal(1)
+		if g.check(m.Settle(g.Context(), next.Ref())); next.ParentRef() != last.Ref() {
+			g.Fatalf("it has built on block %s", next.ParentRef())
+		}
 	})
 }
 

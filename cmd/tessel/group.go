@@ -21,6 +21,7 @@ type groupCommand struct {
 	Remove   groupRemove   `cmd:"" help:"Expel a member. To replace one, add the new one first."`
 	Release  groupRelease  `cmd:"" help:"Stop waiting for a member that is gone for good."`
 	Settle   groupSettle   `cmd:"" help:"Commit the signers to a block, before a certificate is signed for it."`
+	Adopt    groupAdopt    `cmd:"" help:"Settle blocks that the signers have carried on from, and have no record of signing."`
 	Overrule groupOverrule `cmd:"" help:"Go on without the block at which the signers have stopped."`
 }
 
@@ -60,6 +61,9 @@ func printGroup(out io.Writer, status group.Status) {
 		if m.Reason != "" {
 			fmt.Fprintf(out, "%s is %s: %s\n", m.Address, m.State, m.Reason)
 		}
+	}
+	if status.Unadopted != "" {
+		fmt.Fprintln(out, "Finality waits:", status.Unadopted)
 	}
 }
 
@@ -118,6 +122,17 @@ type groupSettle struct {
 
 func (s groupSettle) Run(ctx context.Context, c *groupCommand, out io.Writer) error {
 	return announce(out, group.At(c.Dir).Settle(ctx, *s.Block.block), "Settled. Only a certificate can now take the chain off that block.")
+}
+
+type groupAdopt groupSettle
+
+func (groupAdopt) Help() string {
+	return "The signers cannot tell blocks that they have lost from those of a stolen key, so finality waits for your word. " +
+		"No rules record voids an adopted block, so read docs/signers.md first."
+}
+
+func (a groupAdopt) Run(ctx context.Context, c *groupCommand, out io.Writer) error {
+	return announce(out, group.At(c.Dir).Adopt(ctx, *a.Block.block), "Adopted and settled, with its ancestors.")
 }
 
 type groupOverrule struct {

@@ -1,23 +1,21 @@
-# B4200. Signers that restart beside a thief give up their confirmed blocks for the thief's
+# B4200. Signers that restarted beside a thief settled the thief's blocks in place of their own
 
-**Open.** If the sequencer's key is stolen, and a majority or a lone signer then restarts, the signers take the thief's heavier branch for their own. A watcher then makes it final, and no record undoes that. Stop the watcher first, as [the runbook](../../docs/keys.md#revoke-a-stolen-key) says.
-
-Kind: data. Promise: P91.
+**Fixed.** They settle no block that their journal has not signed, nor any later one, until an operator adopts it. So a rules record can still undo the theft.
 
 ## How it showed
 
-Two testers (models) saw it on real processes, in [the trials of stolen keys](../second-trial-of-stolen-keys.md). A third wrote the test, in which the signers settle a thief's rival of a block that they had confirmed. They should stop, and name it.
-By reading, two restarts among five are enough, if the leader is one of them and has not heard a third member since.
+Two testers (models) saw it on real processes, in [the trials of stolen keys](../second-trial-of-stolen-keys.md). After a majority or a lone signer had restarted, the signers took the thief's heavier branch for their own.
+A watcher then made it final, and no record undoes that. A third tester wrote the test, in which the signers settle a thief's rival of a block that they had confirmed.
 
 ## Cause
 
-Restarted signers may be on old disks, so they carry on from blocks that their journal lacks. A thief's blocks look the same.
+Restarted signers may be on old disks, so they carry on from blocks that their journal lacks. A thief's blocks look the same. `Settle` then took any block of the chain.
 
-## What a fix would cost
+## Fix
 
-They could stop and ask, which signs no rival either. But a restored group would then need an operator, where it now goes on by itself.
-Or they could carry on, and settle nothing above the fork until an operator agrees. Neither was built.
+See [adopting-blocks.md](../adopting-blocks.md). They still carry on, so what they confirm on top of a thief's block is given up by the record that revokes the key.
 
-## Test
+## Tests
 
-`TestRestartedSignersSettleNoThiefsRivalOfTheirConfirmedBlock`.
+`TestRestartedSignersSettleNoThiefsRivalOfTheirConfirmedBlock` failed until then, and now also asks for the signers' own descendants.
+`TestAWatcherCertifiesNoBlockThatRestartedSignersHaveFoundUntilItIsAdopted` runs the theft and the runbook on real processes, with a watcher that is never stopped.

@@ -1,12 +1,11 @@
-# B4201. A running group carries on from a thief's blocks until it has signed one after a move
+# B4201. A running group settled a thief's blocks that had come just after a move
 
-**Open.** Between carrying on from its nodes' head, or an `Unwind` to a final block, and its own next block, a group adopts what a thief of its key adds there. A watcher then makes that final. Build a block at once after either.
-
-Kind: lesser. Promise: P91.
+**Fixed,** by [B4200](B4200-restart-beside-a-thief.md)'s rule. It still builds on them, but settles nothing from there on until an operator adopts them.
 
 ## How it showed
 
-A tester (a model) suspected it by reading, and another showed both cases on a fake clock. No confirmed block is replaced. After an `Unwind` the thief must reach the height that the group had left.
+A tester (a model) suspected it by reading, and another showed both cases on a fake clock. Between carrying on from its nodes' head, or an `Unwind` to a final block, and its own next block, a group took up what a thief of its key added there.
+A watcher then made that final. No confirmed block was replaced.
 
 ## Cause
 

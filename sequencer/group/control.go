@@ -65,6 +65,11 @@ func (c Control) Settle(ctx context.Context, block chain.Ref) error {
 	return c.decide(ctx, request{Op: opSettle, Block: block})
 }
 
+// Adopt implements journal.Commands.
+func (c Control) Adopt(ctx context.Context, block chain.Ref) error {
+	return c.decide(ctx, request{Op: opSettle, Block: block, Force: true})
+}
+
 // Overrule implements journal.Commands.
 func (c Control) Overrule(ctx context.Context, block chain.Hash) error {
 	return c.decide(ctx, request{Op: opOverrule, Block: chain.Ref{Hash: block}})

@@ -71,6 +71,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	gauge("leading", "Whether this member leads.", nil, one[lead.Mine])
 	gauge("has_leader", "Whether this member knows of a leader.", nil, one[lead.Leader != ""])
 	gauge("healthy", "Whether the group's status names no problem.", nil, one[status.Problem == "" && g.Err() == nil])
+	gauge("unadopted", "Whether finality waits for tessel group adopt.", nil, one[status.Unadopted != ""])
 	gauge("term", "Raft's term, which grows with each election.", nil, own.Term)
 	gauge("log_index", "The last entry in this member's log.", nil, own.Last.Index)
 	gauge("height", "The height of the journal's tip.", nil, own.Height)

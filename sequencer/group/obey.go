@@ -22,6 +22,8 @@ func obey(ctx context.Context, sequencer journal.Commands, r request) error {
 	switch {
 	case sequencer == nil:
 		return rejection{errors.New("the leader's sequencer is not open; try again")}
+	case r.Op == opSettle && r.Force:
+		return sequencer.Adopt(ctx, r.Block)
 	case r.Op == opSettle:
 		return sequencer.Settle(ctx, r.Block)
 	case r.Op == opOverrule:

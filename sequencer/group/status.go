@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 // State is what a member is doing.
@@ -27,6 +30,8 @@ type Status struct {
 	Format int `json:"format"`
 	// Problem is empty if the group has a leader, three or five members, and all of them vote and could build.
 	Problem string `json:"problem"`
+	// Unadopted is empty unless finality waits for an operator to adopt some blocks, and then says how. The chain goes on meanwhile.
+	Unadopted string `json:"unadopted"`
 }
 
 // MemberStatus is what a member says of itself.
@@ -45,6 +50,7 @@ func (g *Group) status(heard answers) Status {
 	var voting int
 	var leaderTerm uint64
 	var unfit []string
+	var final chain.Ref
 	for _, s := range members {
 		theirs, ok := heard.from(s.Member)
 		if s.Member.ID() == g.self.ID() {
@@ -75,7 +81,15 @@ func (g *Group) status(heard answers) Status {
 		if theirs.Unfit != "" {
 			unfit = append(unfit, m.Address)
 		}
+		if theirs.Standing.Finalized.Height > final.Height {
+			final = theirs.Standing.Finalized
+		}
 		status.Members = append(status.Members, m)
+	}
+	if tip := g.Journal().State().Base; tip != nil && status.Format >= journal.DecisionsFormat { // before which nothing is settled
+		if err := g.Journal().CheckSigned(tip.Ref(), final); err != nil {
+			status.Unadopted = err.Error()
+		}
 	}
 	switch {
 	case members.index(status.Self) < 0:

@@ -29,6 +29,28 @@ type Decisions struct {
 	Rules *Rules
 }
 
+// CheckSigned fails unless the journal holds a block of its chain, and each ancestor that is neither settled nor final.
+// Any other came from a node, and may be a thief's. The error names the command that adopts them all.
+func (j *Journal) CheckSigned(block, final chain.Ref) error {
+	now := j.State()
+	sure := max(now.Settled.Height, final.Height, j.file.First().Height)
+	if now.Base == nil || j.unheldAbove(sure, block).Height <= sure {
+		return nil
+	}
+	last := j.unheldAbove(sure, now.Base.Ref())
+	return fmt.Errorf("the signers have no record of signing block %d, and perhaps others above block %d, so they settle none of those nor any later one; "+
+		"if those blocks are your own, as after a restore or a move to new signers, run `tessel group adopt %d:%s`; if they may be a thief's, revoke the key as docs/keys.md says",
+		last.Height, sure, last.Height, last.Hash)
+}
+
+// unheldAbove is the highest of a block and its ancestors that the journal does not hold. It looks no lower than a height.
+func (j *Journal) unheldAbove(height uint64, block chain.Ref) chain.Ref {
+	for e, held := j.Find(block); held && block.Height > height; e, held = j.Find(block) {
+		block = e.ParentRef()
+	}
+	return block
+}
+
 // Format is the first in which an entry can have these decisions.
 func (d *Decisions) Format() int {
 	if d.Rules != nil {

@@ -63,6 +63,11 @@ func (s *Solo) Settle(ctx context.Context, block chain.Ref) error {
 	return s.command(func(c Commands) error { return c.Settle(ctx, block) })
 }
 
+// Adopt implements Commands.
+func (s *Solo) Adopt(ctx context.Context, block chain.Ref) error {
+	return s.command(func(c Commands) error { return c.Adopt(ctx, block) })
+}
+
 // Overrule implements Commands.
 func (s *Solo) Overrule(ctx context.Context, block chain.Hash) error {
 	return s.command(func(c Commands) error { return c.Overrule(ctx, block) })

@@ -23,6 +23,9 @@ import (
 // foundedName is a file with the size of the group, written once that has been founded.
 const foundedName = "signers/founded.json"
 
+// loneHeightName has the height of the last block that the lone sequencer signed before that.
+const loneHeightName = "signers/lone-height.json"
+
 // Signer describes one member's process, which has its node too.
 type Signer struct {
 	Node
@@ -107,6 +110,9 @@ func (d *devnet) found(ctx context.Context) error {
 			return fmt.Errorf("founding the group of signers: %w", err)
 		}
 	}
+	if err := d.dir.writeJSON(loneHeightName, head.Height); err != nil {
+		return err
+	}
 	return d.dir.writeJSON(foundedName, d.Signers)
 }
 
@@ -114,11 +120,16 @@ func (d *devnet) found(ctx context.Context) error {
 const settleTimeout = 3 * time.Second
 
 // settle asks each member in turn, since any of them may be down.
-func (d *devnet) settle(ctx context.Context, block chain.Ref) error {
+// The devnet vouches for the blocks of its own lone sequencer.
+func (d *devnet) settle(ctx context.Context, block chain.Ref, loneHeight uint64) error {
+	settle := group.Control.Settle
+	if block.Height <= loneHeight {
+		settle = group.Control.Adopt
+	}
 	var failures []error
 	for _, m := range d.members {
 		limited, cancel := context.WithTimeout(ctx, settleTimeout)
-		err := group.At(filepath.Join(m.Datadir, "group")).Settle(limited, block)
+		err := settle(group.At(filepath.Join(m.Datadir, "group")), limited, block)
 		if cancel(); err == nil {
 			return nil
 		}
@@ -129,7 +140,12 @@ func (d *devnet) settle(ctx context.Context, block chain.Ref) error {
 
 // certify is the watcher of a group's chain, until ctx ends. It tries again after a refusal, as a reorg may be under way.
 func (d *devnet) certify(ctx context.Context, own *client.Client) error {
-	watcher := seal.Watcher{Network: d.network.Genesis.Network(), Key: d.network.FinalityKey, Keys: seal.KeysIn(d.dir.path("keys")), Settler: seal.SettlerFunc(d.settle), Last: d.own.Status().Certified}
+	var loneHeight uint64
+	if data, err := os.ReadFile(d.dir.path(loneHeightName)); err == nil {
+		_ = json.Unmarshal(data, &loneHeight) // without it the watcher names the command that adopts those blocks
+	}
+	settler := seal.SettlerFunc(func(ctx context.Context, block chain.Ref) error { return d.settle(ctx, block, loneHeight) })
+	watcher := seal.Watcher{Network: d.network.Genesis.Network(), Key: d.network.FinalityKey, Keys: seal.KeysIn(d.dir.path("keys")), Settler: settler, Last: d.own.Status().Certified}
 	for {
 		select {
 		case <-ctx.Done():
@@ -141,7 +157,11 @@ func (d *devnet) certify(ctx context.Context, own *client.Client) error {
 		status := d.own.Status()
 		block := watcher.Last
 		if status.Certified.Height >= block.Height {
-			header, err := own.Header(ctx, api.AtHeight(status.Head.Height-min(status.Head.Height, d.FinalityLag)))
+			height := status.Head.Height - min(status.Head.Height, d.FinalityLag)
+			if block.Height < loneHeight {
+				height = min(height, loneHeight)
+			}
+			header, err := own.Header(ctx, api.AtHeight(height))
 			if err != nil || header.Height <= block.Height {
 				continue
 			}
