@@ -156,6 +156,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [trial-of-the-ethereum-chain.md](trial-of-the-ethereum-chain.md) | What a tester found in the EVM signer, its guide and its storm, and what held |
 | [removed-transactions.md](removed-transactions.md) | Why followers keep no transaction, and how signers offer removed ones again |
 | [trial-of-wallets.md](trial-of-wallets.md) | Wallets against real signers under reorgs, kills and full disks, and five ways to lose a payment |
+| [trial-of-upgrades.md](trial-of-upgrades.md) | The releases' own files, programs and networks on the new code, under load and through power cuts |
 | [trial-of-operators-networks.md](trial-of-operators-networks.md) | Moves between transports with latency, wrong diagnoses, the upload cap under a herd, and the crawler |
 | [second-client.md](second-client.md) | What writing a client from the specification alone found |
 | **The code** | |
