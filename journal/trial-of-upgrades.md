@@ -48,7 +48,7 @@ The changelog did not give the steps in the order in which they are taken, and h
 ## The README
 
 In a fresh clone with only Go on the `PATH`, the devnet had all eight nodes live, and a ninth joined it. With a default route in place, no socket listened off loopback, and no packet left it.
-GOTEST
+`go test ./...` failed at first, by B4340. At `899c63b4` it passed on two cores of a busy machine in 650 s, with the modules downloaded and an empty build cache. It took 908 s of CPU.
 
 ## Not tried
 
