@@ -47,10 +47,29 @@ This is why the process stays within its budget + 256 MiB. The figures are MiB.
 
 Segments and chunks are counted as measured, at a full block every 2 s. The sum leaves out the further segments of a faster chain or a reorg, a long catch-up's window of diffs, and callers of `--submit` and the admin socket.
 
+## A signer's state
+
+It had 192 MiB on any machine ([B4220](bugs/B4220-signers-state-had-fixed-memory.md)). It now starts with that, and grows by the same rule, which both take from `sysres`.
+An embedded node grows only after `TuneRuntime`. For a signer that would have left the default too small, so it grows always, and changes no setting of the process.
+The state is on Go's heap, and the collector lets garbage grow in proportion to that. So the signer divides its share by what `GOGC` allows, and first takes off what the rest of its program holds. By default it thus needs twice the memory that a node does for the same state. `GOGC=25` makes that 1.25 times.
+
+A lone signer without a journal signed blocks of 1 MB back to back, on a state of 14 GB that had just been imported. Its files were in memory, its node was a stub, and it had three cores of a very busy machine.
+All of a block's writes came just before `Seal`. This is one run, so a trial: 1,200 blocks with the old budget, and then 2,400 with the new. Each range is of stretches of 300 blocks.
+
+| | 192 MiB | The default, about 730 MiB |
+|---|---|---|
+| From the call of `Seal` to the signing, median | 39 to 48 ms | 31 to 37 ms |
+| The same at p99 | 61 to 89 ms | 53 to 66 ms |
+| CPU for a block, with making it | 100 to 126 ms | 84 to 98 ms |
+| Written for a block | 15.6 to 18.2 MB | 6.2 to 6.4 MB |
+| Reads for a block | 3,600, rising to 4,800 | 3,600 to 3,700 |
+| Resident | 0.6 GB | 1.3 to 1.6 GB |
+
+The tree was still growing at the end, so the second column may be a little better than a long run's. A read costs no wait here, and 192 MiB is 1.4% of this state and 0.07% of a full one. No signer has been measured on a disk, or at full size.
+
 ## What it does not cover
 
 - The first GiB is taken without asking, as before. A machine needs that for each node.
 - A program that takes the spare memory within a few seconds is quicker than the node, which has to write the pages that it gives up. Nothing is given back amid a window of replay, or while a branch holds the old tree.
-- A signer's own state has 192 MiB whatever its size, and no setting.
 - A replay from genesis gains from more memory than the tip does, and from a larger share for headers. That still takes `--memory`.
 - An embedded node grows only after `TuneRuntime`, as the rest of the process is not its own. A `GOMEMLIMIT` bounds the growth.

@@ -7,9 +7,6 @@ import (
 	"runtime/debug"
 	"sort"
 	"sync"
-	"time"
-
-	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/tessel-network/tessel/internal/ops/monitor"
 	"github.com/tessel-network/tessel/internal/seams"
@@ -22,23 +19,13 @@ import (
 const (
 	// marginBytes is what the process may take beyond its budget. A container must have room for that
 	// too, since peers and callers have their least budgets however small it is.
-	marginBytes = 256 << 20
+	marginBytes = sysres.MarginBytes
 	// heapMarginBytes keeps the whole process, with its code, within 256 MiB of the
 	// budget, however much garbage peers and callers cause.
 	heapMarginBytes = 208 << 20
 	// leastFittedBytes is the least budget that a node runs on. A container with less than that and the margin could be overrun, and is refused.
 	leastFittedBytes = 32 << 20
-	// usualSpareBytes are for the margin and the page cache. A cold state is read past that cache, so the rest is worth more to the state.
-	usualSpareBytes = 1280 << 20
-
-	// A reading of the system's memory is good for readingTime, unless the state has taken readingBytes more.
-	readingTime, readingBytes = 400 * time.Millisecond, 64 << 20
 )
-
-// usableBytes is how much of a machine or a container may go to budgets.
-func usableBytes(limit int64) int64 {
-	return limit - max(marginBytes, min(limit/3, usualSpareBytes), limit/16)
-}
 
 func (c *Config) readMemory() sysres.Reading {
 	if read := seams.Of(c).Memory; read != nil {
@@ -55,40 +42,18 @@ func (c *Config) readMemory() sysres.Reading {
 func (c *Config) fitMemory(allowed int64) (heapBytes int64) {
 	allowed = cmp.Or(allowed, math.MaxInt)
 	c.containerBytes = int(allowed)
-	c.MemoryBytes = int(min(int64(cmp.Or(c.MemoryBytes, DefaultMemoryBytes)), max(usableBytes(allowed), min(allowed/3*2, leastFittedBytes))))
-	return min(int64(c.MemoryBytes)+heapMarginBytes, allowed-min(allowed/5, usualSpareBytes/2))
+	c.MemoryBytes = int(min(int64(cmp.Or(c.MemoryBytes, DefaultMemoryBytes)), max(sysres.Usable(allowed), min(allowed/3*2, leastFittedBytes))))
+	return min(int64(c.MemoryBytes)+heapMarginBytes, allowed-min(allowed/5, sysres.UsualSpareBytes/2))
 }
 
-// systemBytes is the memory of the container, or else of the machine. It is zero if there is no way to know.
-func (c *Config) systemBytes() int64 {
-	r := c.readMemory()
-	machine, _ := memlimit.FromSystem() // which knows other systems too
-	bytes := cmp.Or(r.Machine.Limit, int64(machine))
-	return min(cmp.Or(r.GroupLimit(), bytes), cmp.Or(bytes, r.GroupLimit()))
-}
+func (c *Config) systemBytes() int64 { return c.readMemory().SystemBytes() }
 
-// pageCacheBytes is what a system of some size has left to cache the state's files, or zero if its size is unknown.
 func (c *Config) pageCacheBytes(system int64) int64 {
-	return max(system-int64(c.MemoryBytes), system/8)
-}
-
-// fairShare is the largest budget that a reading allows, or zero if it says nothing. Of the machine and of each
-// cgroup, the node gets the same share of what is usable as it has of what is in use. So the budgets of any number
-// of nodes fit together, though none knows of the others. At least claimedBytes count as in use.
-func fairShare(r sysres.Reading, claimedBytes int64) int64 {
-	if r.Machine.Limit == 0 {
-		return 0
-	}
-	own, share := max(r.Own, claimedBytes), int64(math.MaxInt64)
-	for _, pool := range append(r.Groups, r.Machine) {
-		others := max(pool.Used-r.Own, 0)
-		share = min(share, int64(float64(usableBytes(pool.Limit))*float64(own)/float64(own+others)))
-	}
-	return share
+	return sysres.PageCacheBytes(system, int64(c.MemoryBytes))
 }
 
 // stateMemory answers the state's demands for memory. If the budget was left to the node, the state's share
-// grows from that of the starting budget as far as the state wants and fairShare allows. The other shares never change.
+// grows from that of the starting budget as far as the state wants and its fair share allows. The other shares never change.
 type stateMemory struct {
 	cfg *Config
 
@@ -96,9 +61,7 @@ type stateMemory struct {
 	demand    statedb.Demand // the last
 	granted   int64
 	mostGrown int64
-	reading   sysres.Reading
-	readAt    time.Time
-	heldThen  int64
+	reading   sysres.Recent
 }
 
 func (m *stateMemory) grant(d statedb.Demand) int64 {
@@ -109,9 +72,7 @@ func (m *stateMemory) grant(d statedb.Demand) int64 {
 	if d.Wanted <= share || m.cfg.mostBytes <= budget {
 		return share
 	}
-	if time.Since(m.readAt) > readingTime || d.Held > m.heldThen+readingBytes {
-		m.reading, m.readAt, m.heldThen = m.cfg.readMemory(), time.Now(), d.Held
-	}
+	m.reading.Refresh(d.Held, m.cfg.readMemory)
 	growth := min(d.Wanted, m.allowedWith(d.Held)) - share
 	// The heap's limit never falls, since the state takes some time to give memory back.
 	if growth > m.mostGrown && m.cfg.heapBytes > 0 {
@@ -126,7 +87,7 @@ func (m *stateMemory) grant(d statedb.Demand) int64 {
 // not they are used. Otherwise a small node would use less of its budget than a large one, and lose all to it.
 func (m *stateMemory) allowedWith(held int64) int64 {
 	least, beside := int64(m.cfg.stateBytes()), m.besideTheState()
-	return max(min(fairShare(m.reading, beside+max(held, least)), m.cfg.mostBytes)-beside, least)
+	return max(min(m.reading.FairShare(beside+max(held, least)), m.cfg.mostBytes)-beside, least)
 }
 
 func (m *stateMemory) besideTheState() int64 { return int64(m.cfg.MemoryBytes - m.cfg.stateBytes()) }
@@ -147,7 +108,7 @@ func (m *stateMemory) shortage() monitor.Shortage {
 	needed := budgetFor(m.demand.Needed)
 	s := monitor.Shortage{
 		Budget: m.besideTheState() + m.granted, Needed: needed, Wanted: budgetFor(m.demand.Wanted),
-		Machine: leastBytesWith(func(bytes int64) bool { return usableBytes(bytes) >= needed }), Fixed: m.cfg.mostBytes == 0,
+		Machine: leastBytesWith(func(bytes int64) bool { return sysres.Usable(bytes) >= needed }), Fixed: m.cfg.mostBytes == 0,
 	}
 	if !s.Fixed && m.cfg.mostBytes < needed {
 		s.HeapLimit = needed + heapMarginBytes

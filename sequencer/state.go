@@ -14,6 +14,7 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/migrate"
 	"github.com/tessel-network/tessel/internal/storage/statedb"
 	"github.com/tessel-network/tessel/internal/util/outage"
+	"github.com/tessel-network/tessel/internal/util/sysres"
 	"github.com/tessel-network/tessel/proof"
 )
 
@@ -36,7 +37,8 @@ func (s *Sequencer) stateOptions() (statedb.Options, *outage.FS) {
 		fs, dir = vfs.NewMem(), "state"
 	}
 	fence := outage.Fence(fs, dir)
-	return statedb.Options{FS: fence, Dir: dir, Genesis: s.cfg.Genesis.Origin().Header.Ref(), Log: s.cfg.Log}, fence
+	return statedb.Options{FS: fence, Dir: dir, Genesis: s.cfg.Genesis.Origin().Header.Ref(), Log: s.cfg.Log,
+		MemoryBytes: int(s.memory.least), Grant: s.memory.grant, PageCacheBytes: sysres.PageCacheBytes(s.memory.readSystem().SystemBytes(), s.memory.least)}, fence
 }
 
 // loadState is the first opening of the state.
