@@ -23,7 +23,7 @@ The first look leaves time for the push, so that a network which starts together
 
 Two other cures were weighed, and not built. Pushing in turn would still take 75 s among 150 peers. Asking only the peer that brought the proof would let a quick liar withhold the certificate.
 
-The other nodes that need a certificate asked already, or are sent it: one whose chain is ruled out or whose keys are retired sees its best header stand still, and a server sends its own before a snapshot.
+The other nodes that need a certificate poll already, or are sent it: one whose chain is ruled out or whose keys are retired sees its best header stand still (but see [B4241](B4241-new-peers-take-all-polls.md)), and a server sends its own before a snapshot.
 A live node's `finalized` may still be a minute old beside such a peer.
 
 ## Test

@@ -24,6 +24,10 @@
 - name: A crowd round its only honest peer does not keep a node from the certificate that it needs
   never: 'lacks && g.finality.lacked'
   test: TestANodeBesideACrowdedPeerSoonGetsTheCertificateThatItsProofNames
+- name: Peers that dial again do not take all polls
+  old: 'later(s.joinedAt, s.polledAt)'
+  new: 's.polledAt'
+  test: TestPeersThatKeepDiallingAnewDoNotTakeAllOfANodesPolls
 - name: Bytes that miss their hash are refused, and spoil nothing (CVE-2024-52921)
   never: '(body != nil && body.Hash() != h.BodyHash) || (diff != nil && diff.Hash() != h.DiffHash)'
   test: TestBytesThatWereNotSignedAreRefusedAndSpoilNothing

@@ -129,3 +129,34 @@ func (l *finalTaker) OfferChunk(at chain.Ref, _ *proof.Chunk, done func(error)) 
 	}
 	done(nil)
 }
+
+func TestPeersThatKeepDiallingAnewDoNotTakeAllOfANodesPolls(t *testing.T) {
+	const sybils = 6
+	w := newWorld(t, 2+sybils)
+	n, peer := w.holder(nil), w.holder(nil)
+	n.dial(peer)
+	for i := range sybils {
+		sybil := w.holder(nil)
+		sybil.tamper = func(wire.Message, sender) {}
+		var redial func()
+		redial = func() {
+			for _, p := range sybil.peers {
+				sybil.Close(p)
+			}
+			sybil.peers = nil
+			sybil.After(100*time.Millisecond, func() { sybil.Seek(n.host.Address()) })
+			sybil.After(4*time.Second, redial)
+		}
+		sybil.host.Call(func() { sybil.After(time.Duration(i)*500*time.Millisecond, redial) })
+	}
+	// Nobody announces these blocks, and the peer's own polls are lost.
+	peer.tamper = func(m wire.Message, send sender) {
+		if status, ok := m.(*wire.Status); !ok || !status.Poll {
+			send(m)
+		}
+	}
+	w.run(20 * time.Second)
+	blocks := w.grow(nil, 2, kb)
+	peer.publish(blocks)
+	w.reach(tip(blocks), 10*time.Second, n)
+}
