@@ -4,7 +4,7 @@
 2.06 s between blocks at a death against 1.6, 0.83 s in a handover against 0.5, and 68 and 194 ms of added lag against 38 and 108.
 
 **Choice.** Raft is not changed. Its timer is prompted, some round trips around an election are saved, and blocks go in datagrams with parity, at a rate that probes find.
-[The runbook](../docs/signers.md#what-it-costs) has the current figures.
+[The results](../results/signers.md) have the current figures.
 
 ## Added lag
 

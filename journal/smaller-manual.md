@@ -6,10 +6,10 @@
 
 Two measures were in use, and had been compared with each other by mistake: the release's 269 KB with the later 338. Both are in bytes of Markdown, by `git ls-tree -r -l COMMIT docs README.md CHANGELOG.md`.
 
-| | `28fb20fa` | `519090a1` | `90cbcae1` |
+| | `28fb20fa` | `519090a1` | `4fdf46a3` |
 |---|--:|--:|--:|
-| All of `docs/` | 299,113 | 337,827 | 257,902 |
-| `docs/` without `protocol/`, with the README and the changelog | 269,335 | 305,073 | 232,094 |
+| All of `docs/` | 299,113 | 337,827 | 256,667 |
+| `docs/` without `protocol/`, with the README and the changelog | 269,335 | 305,073 | 227,729 |
 
 ## What was cut, and where it is
 
@@ -25,9 +25,10 @@ Two measures were in use, and had been compared with each other by mistake: the 
 | Architecture | 17.5 | 11 | The tables of calls between policies, of seams and of the lab's packages | `core.New`, `seams.go`, and each package's comment. The data directory is on the page on storage |
 | Threat model | 16.8 | 14 | The sum of the memory budgets, and a second table of the RPC's limits | The first moved to [the page on memory](default-memory.md#the-sum-of-the-budgets) |
 | Launching, the RPC, and the other guides | 62.8 | 55 | Repeats of the signers' runbook, and rare exceptions | That runbook, and the Go docs. The follower's costs moved to the results |
+| Signers | 14.3 | 14 | Its measured costs. It has since gained a section on adopting blocks | Moved to [the results](../results/signers.md) |
 | Glossary | 6.7 | 4 | Words that one package uses, and those that only the journal uses | The latter moved to [the journal's index](README.md#older-words) |
 
-About 6 KB was moved to places that are not counted: 2.5 to comments, 2 to the journal, and 1.3 to the results. The rest was deleted.
+About 8 KB was moved to places that are not counted: 3 to comments, 2 to the journal, and 3 to the results. The rest was deleted.
 
 The relay's design and its protocol stay two pages. One page would have put the design in front of an implementer who needs only `Announce`.
 
