@@ -6,10 +6,10 @@
 
 Two measures were in use, and had been compared with each other by mistake: the release's 269 KB with the later 338. Both are in bytes of Markdown, by `git ls-tree -r -l COMMIT docs README.md CHANGELOG.md`.
 
-| | `28fb20fa` | `519090a1` | `4fdf46a3` |
+| | `28fb20fa` | `519090a1` | `3924cdce` |
 |---|--:|--:|--:|
-| All of `docs/` | 299,113 | 337,827 | 256,667 |
-| `docs/` without `protocol/`, with the README and the changelog | 269,335 | 305,073 | 227,729 |
+| All of `docs/` | 299,113 | 337,827 | 255,128 |
+| `docs/` without `protocol/`, with the README and the changelog | 269,335 | 305,073 | 226,179 |
 
 ## What was cut, and where it is
 
