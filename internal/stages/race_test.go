@@ -611,3 +611,30 @@ func TestAWholeEarlyDownloadIsNotUsedBeforeThirtySeconds(t *testing.T) {
 		t.Error("it has skipped to", n.Status().Base)
 	}
 }
+
+// B4320: the state on disk is below the blocks that the node offers, but those that lead up from it have not been deleted.
+func TestAPowerCutDuringAnEarlyDownloadLeavesAShortHistoryItsHead(t *testing.T) {
+	t.Parallel()
+	n, _, tip := checkpointedAt20(t)
+	n.stop()
+	n.config.History, n.size = 5, largeStateBytes
+	n.mustBoot()
+	tip = n.world.grow(tip, 20)
+	n.certify(tip)
+	n.sync(source(t, n.world, tip), tip, 20*time.Second)
+	head := tip
+
+	tip = n.world.grow(tip, 100)
+	n.firstBlock = tip.Header.Height - 10
+	n.certify(tip.at(tip.Header.Height - 5))
+	from := source(t, n.world, tip)
+	fetchingEarly(n, from)
+	n.pass(2 * time.Second)
+	n.cutPower()
+	n.wantHead(head)
+	n.firstBlock = 0
+	n.sync(from, tip, 20*time.Second)
+	if n.wantState(tip); n.Status().Base.Height != 30 {
+		t.Error("it has skipped to", n.Status().Base)
+	}
+}

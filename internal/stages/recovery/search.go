@@ -225,9 +225,15 @@ func (s *search) keepsEveryBlock() bool {
 func (s *search) asideAbove(height uint64) *chain.Header {
 	aside, kept := s.state.Aside()
 	lost := slices.ContainsFunc(s.gaps, func(gap blockstore.Span) bool { return gap.Last > height && gap.First <= aside.Lowest })
-	if !kept || (height+1 >= s.progress.Kept.From && !lost) || aside.Lowest <= height || aside.Highest > s.final().Last {
+	if !kept || aside.Lowest <= height || aside.Highest > s.final().Last || (!lost && !s.hasDeletedAbove(height)) {
 		return nil
 	}
 	h, _ := s.finalHeader(aside.Highest) // if it is lost, peers have it all
 	return h
+}
+
+// hasDeletedAbove reports that a pruned block above a height has left the disk. Those that a restart replays stay, though they count as pruned.
+func (s *search) hasDeletedAbove(height uint64) bool {
+	first, err := s.firstWithout(height, max(s.progress.Kept.From, 1)-1, func(e blockstore.Entry) bool { return e.Parts.Has(blockstore.Whole) })
+	return first > 0 || err != nil
 }
