@@ -10,6 +10,7 @@
 #
 #   RATE=5000 IDLE=200 LOADED=1000  queries a second; blocks without queries, and with. Ten minutes are LOADED=6000
 #   STATE_GB=300 MACHINE_GB=16      what the state stands for. 31 times the memory is 1000 and 32
+#   RESERVE_MB=0                    850 gives a backlog the reserve that 300 GB has on 16, in which the sweep rests
 #   INTERVAL=100ms MBIT=1000        the brief's chain is 2s and 100
 #   NODE=0-7 OTHERS=8-LAST          the cores of the node, and of its 12 neighbours and its callers
 #   FIO=1                           0 leaves out the disk's own limits, which take 20 s
@@ -20,7 +21,7 @@ bench=$(cd "$(dirname "$0")" && pwd)
 step=${1:?say build, run or all} dir=${2:-/var/tmp/tessel-peak}
 onenode=$bench/onenode/onenode
 : "${RATE:=5000}" "${IDLE:=200}" "${LOADED:=1000}" "${STATE_GB:=300}" "${MACHINE_GB:=16}" "${INTERVAL:=100ms}" "${MBIT:=1000}"
-: "${NODE:=0-7}" "${OTHERS:=8-$(($(nproc --all) - 1))}" "${FIO:=1}" "${FLAGS:=}" "${RELEASE:=}"
+: "${NODE:=0-7}" "${OTHERS:=8-$(($(nproc --all) - 1))}" "${FIO:=1}" "${FLAGS:=}" "${RELEASE:=}" "${RESERVE_MB:=0}"
 
 # The release has no seams for scaling. So it is built to take the state's share from STATE_BYTES, to read
 # past the page cache as it would at full size, and not to see the cgroup, which stands for the machine.
@@ -55,8 +56,8 @@ fi
 # The node's other shares and its margin are 820 MB, which does not shrink with the state. A machine of 16 GB leaves them 1,900.
 # The state gets its share of the machine, for the keys and values that it will have at the end.
 state_mb=$((($(jq .Workload.Keys "$dir/$data/plan.json") + (IDLE + LOADED) * 2520) * 128 / 1000000))
-limit=$((820 + state_mb * MACHINE_GB / STATE_GB))
-node=("$onenode" scaled --state-gb "$STATE_GB" --machine-gb "$MACHINE_GB")
+limit=$((820 + RESERVE_MB + state_mb * MACHINE_GB / STATE_GB))
+node=("$onenode" scaled --state-gb "$STATE_GB" --machine-gb "$MACHINE_GB" --reserve-mb "$RESERVE_MB")
 if [ -n "$RELEASE" ]; then
 	# Its default budget gives the state 500 MiB on any machine, and Go 732 more. The rest is page cache.
 	share=$(((500 << 20) / 1000 * state_mb / STATE_GB))

@@ -35,6 +35,7 @@ const (
 type scaledCommand struct {
 	StateGB   float64       `name:"state-gb" default:"300" help:"The keys and values that the state stands for. Zero leaves the state and the machine as they are."`
 	MachineGB float64       `name:"machine-gb" default:"16" help:"The memory of the machine that would hold them."`
+	ReserveMB int64         `name:"reserve-mb" help:"Added to the state's share, unscaled, so that a backlog can rest the sweep for as long as at full size."`
 	Fsync     time.Duration `help:"Added to every fsync."`
 
 	Node struct {
@@ -108,8 +109,9 @@ func (c *scaledCommand) scaleState(o *statedb.Options) {
 			told = full
 			fmt.Printf("state share_gb=%.1f scaled_mb=%.0f\n", full/1e9, full/scale/1e6)
 		}
-		most = max(most, int64(full/scale))
+		share := int64(full/scale) + c.ReserveMB*1e6
+		most = max(most, share)
 		debug.SetMemoryLimit(besideTheState + most)
-		return int64(full / scale)
+		return share
 	}
 }

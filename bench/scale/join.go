@@ -30,6 +30,8 @@ type joinCommand struct {
 	Still       bool          `help:"Make no more blocks."`
 	Interrupt   time.Duration `help:"Kill the newcomer so long after its start, and not once it is at the tip."`
 	Away        time.Duration `help:"Kill it, start it again after so long, and time that too."`
+	Returning   bool          `help:"It begins with the state at the genesis, cold, as if it had been away for the servers' blocks."`
+	BadSector   time.Duration `help:"Once it is at the tip, watch it for so long before and after a sector of its state is zeroed."`
 	Limit       time.Duration `default:"10m" help:"After which all is stopped."`
 	Beside      string        `help:"A shell command to run at the newcomer's start, with NEWCOMER and SERVER set to their data directories. It is for a profiler."`
 	Pace
@@ -112,6 +114,11 @@ func (c *joinCommand) Run() (err error) {
 		defer os.RemoveAll(dir)
 	}
 	newcomer := c.newProcess(c.Command, filepath.Join(dir, "newcomer"), append(flags, strings.Fields(c.Flags)...)...)
+	if c.Returning {
+		if err := errors.Join(rig.CopyDir(newcomer.dataDir, c.plan.seed()), diskuse.DropCache(newcomer.dataDir)); err != nil {
+			return err
+		}
+	}
 	if err := c.time(ctx, "join", newcomer, c.Interrupt); err != nil || c.Away == 0 {
 		return err
 	}
@@ -174,5 +181,8 @@ func (c *joinCommand) time(ctx context.Context, name string, p *process, interru
 	fmt.Printf("%s state=%s s=%.1f state_mb_per_s=%.0f cpu_s_per_gb=%.2f servers_cpu_s_per_gb=%.2f base=%d head=%d peak_rss_mb=%d %s\n", name, status.State,
 		took, gb*1000/took, p.cpu().Seconds()/gb, (c.serversCPU()-before).Seconds()/gb, int64(status.Base.Height-firstHeight), int64(status.Head.Height-firstHeight),
 		rig.PeakResidentBytes(pid)/1e6, diskuse.Of(pid))
+	if err == nil && c.BadSector > 0 {
+		return c.badSector(ctx, p)
+	}
 	return err
 }
