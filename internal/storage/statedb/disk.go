@@ -214,7 +214,7 @@ func (d *disk) readTogether(kind int, wants []want, space *arena, direct bool) e
 		if direct {
 			s.openDirect.Do(func() { s.direct, s.sectorBytes = openDirect(d.logs[kind].fs, s.name) })
 			if s.direct != nil {
-				r.file, align = s.direct, blockBytes
+				r.file, align = s.direct, s.sectorBytes
 			}
 		}
 		r.offset = int64(wants[0].at-s.start) &^ int64(align-1)
