@@ -130,6 +130,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [state-migration.md](state-migration.md) | Converting the first release's state with no peer and no blocks, and deleting its store |
 | [cheaper-state.md](cheaper-state.md) | Direct writes, patches for reorgs, a state that outgrows its memory, and the cost model from three sizes |
 | [keeping-the-disk-busy.md](keeping-the-disk-busy.md) | The sweep beside the lock, upkeep between blocks, quicker backlogs, and what still stands between a cold block and its bound |
+| [every-row-of-one-node.md](every-row-of-one-node.md) | Every run behind the results for one node and for catching up, and why a backlog is at its disk's bound |
 | [patched-pages.md](patched-pages.md) | Patches in place of copied pages, a bounded heap, the peak with 18,000 unfinal blocks, and why CPU hardly fell |
 | [trial-of-patched-pages.md](trial-of-patched-pages.md) | Thousands of blocks against the release's roots and proofs, and why the tip of a large state makes no patches |
 | [breaking-derived-finality.md](breaking-derived-finality.md) | An independent attempt to break finality under changed terms, the folded tree and replies in pieces |

@@ -206,6 +206,6 @@ These were the three runs at `b4a340ea`, before the rig was mended. The disk gav
 
 The first node stopped taking connections about two minutes before the end, and its log was not kept. It was probably killed for its memory. The third run's stall has not been traced.
 
-[Three runs at `1b52578a`](../results/one-node.md#a-cold-state) then held, and their nodes logged no warning. They are no comparison with these: the code, the cgroup and the machine all differ, and no other commit ran beside them.
+Three runs at `1b52578a` (`519090a1:results/one-node.md`) then held, and their nodes logged no warning. They are no comparison with these: the code, the cgroup and the machine all differ, and no other commit ran beside them.
 Their cores waited 9, 81 and 9 s for the host's. So that does not explain why the third was the slowest and dearest, with the same reads and writes on the quickest disk. The cause is not known.
 A query took more CPU than before, which has not been traced either. The rig counted 5,998 or 5,999 of the 6,000 blocks, since it reads the node's report while the last are on their way.

@@ -48,7 +48,7 @@ The search for the fork, which only reads headers, is shared without a lock: eac
 The first three rows are one run each. The fourth was a wrong guess: Go polls the network only when a core has nothing to run, or else every 10 ms, and notifications may have every core.
 Its runs also had the third change. "Let a core look for input now and then while notifications have all of them" is reverted.
 
-[results/one-node.md](../results/one-node.md#subscribers) has the figures as they stand.
+[results/one-node.md](../results/one-node.md#a-cold-state) has the figures as they stand.
 
 ## What stands in the way
 

@@ -1,0 +1,62 @@
+# Measuring every goal of one node
+
+Many figures for [one node](../results/one-node.md) and for [catching up](../results/catch-up.md) came from a busy disk, were extrapolated, or had not been run. This page has every run that replaced them, and what stands in the way of each miss. **The product was not changed.**
+
+All runs are real, with seed 1. Unless they say otherwise they are of `519090a1` on the *shared machine*: the node had 8 cores of a virtual Zen 5 and the disk to itself, while the other 24 cores had a load of 80 to 160. One of those serves the disk's interrupts.
+`fio` gave 103,000 to 122,000 aligned reads of 8 KiB a second, and 1.4 to 1.6 GB of synced writes.
+
+## Back after a minute of the peak
+
+The state had 6 GB, and three neighbours shared the node's cores, of which it used two. Each run went to its end.
+
+| Memory for the state | Opened, s | At the tip, s | Writes a second | MB read; written, a block |
+|---|---|---|---|---|
+| 269 MB, the share of 300 GB on 16 | 2.8, 3.0, 3.0 | 97.6, 105.8, 112.3 | 66,500, 64,500, 63,100 | 34; 8.7 |
+| 304 MB, by a mistake | 2.7 | 117.1 | 62,000 | 32; 7.7 |
+| 269 MB, and the full size's reserve of 850 | 4.9, 4.6 | 86.1, 87.1 | 72,000, 71,400 | 30; 6.1 |
+| `28fb20fa`, with the share of its default: 10 MB | 25.8 | never: 1,913 blocks behind after 176 s | 12,000 | 135; 46 |
+
+The reserve lets the sweep rest, and the node then did 77,000 and 80,000. That ended after about 1,000 blocks, probably because the small state's value log may hold only a fifth of it. At 80,000 throughout, as 300 GB might have, the return would take 70 s. The limit of 45 needs 102,000.
+
+**The disk is the bound, and it is lower than `fio`'s usual figure.** The store alone, resting, did 83,000 to 84,000 writes a second, which is 75,000 reads. Its lanes were at work for 95% of the time.
+Its reads begin and end on sectors of 512 bytes, and this disk is slower at those. These are of `fio` on the state's own files, for 2 or 3 s each:
+
+| Reads | A second |
+|---|---|
+| 8 KiB, aligned to that, from one thread | 102,000 to 122,000 |
+| 12 KiB, aligned to 4 | 90,000 |
+| 7 to 8 KiB, aligned to 512 bytes, from one thread | 72,000 to 88,000 |
+| The same from two to eight threads, in batches of 1 to 60 | 67,000 to 75,000 |
+
+| Tried on the store alone | Writes a second | |
+|---|---|---|
+| Eight readers, and not four | 86,000 against 83,000 while resting; 69,000 against 64,000 with the sweep | a third more CPU, and twice the queue for saves and queries. One run each |
+| Buffers that begin on a page, or where the file's offset does in its page | 78,000 to 82,000 against 83,000 to 84,000 | no gain |
+| Reads that begin on 4 KiB | 87,000 and 91,000 | 34 MB read a block, against 27 |
+| Reads of whole blocks of 4 KiB: "Try reading buckets in whole blocks of 4 KiB", and its revert | 85,000, 94,000, 96,000 and 97,000 | 40 MB read a block |
+
+The last gains 2 to 17% here. But the goals assume a disk of 700 MB a second, where by arithmetic it would lower the bound from 94,000 writes a second to 66,000. So it was not kept.
+
+I had expected idle gaps between runs, or too shallow a queue, and found neither. With the sweep, blocks waited for it for 8% of the time, and it moves 12 MB for each. So the node is within a tenth of the store, and the store at what the disk gives such reads.
+Only smaller reads would help, which is [a new format](keeping-the-disk-busy.md#what-stands-in-the-way): this disk gives 120,000 to 129,000 of up to 4 KiB.
+
+## Joining 300 GB, by arithmetic
+
+A link of 1 Gbit/s carries the state in 47 minutes, or 51 beside the peak's blocks. The node then has the blocks of that time to apply, and the 18,000 that were above finality.
+
+| | Writes to apply | At 64,000 a second, less what arrives | In all |
+|---|---|---|---|
+| Ordinarily | 23 million | 7 minutes | 54 |
+| At the peak | 194 million | 135 minutes | 186 |
+| The same, if final blocks cost nothing | 72 million | 50 minutes | 101 |
+
+So the peak's limit of 75 minutes needs at least 90,000 writes a second above finality.
+
+## Ten minutes of the peak
+
+On the shared machine the neighbours and the sequencer, which are one process, had too little CPU to keep the pace. So tip lag says nothing in these two runs.
+
+| | Result |
+|---|---|
+| 31 times the memory | All 6,000 blocks came in 600 s, but up to 23 s late and in bursts. Last byte to answerable was 24 ms at the median, 288 at p99 and 900 at worst. No query was refused, and their p99 was 6.4 ms. A block wrote 12.9 MB. In the 200 blocks before, with more in memory than its share, p99 was 909 ms and a block wrote 23 MB |
+| 20,000 queries a second | **It failed.** The sequencer fell over 30 s behind its own dates. The node then refused a query, as it was applying blocks that it had fetched, and that ended the caller |
