@@ -4,6 +4,7 @@
 ([B4200](bugs/B4200-restart-beside-a-thief.md), [B4201](bugs/B4201-thiefs-child-of-a-moved-tip.md)). Three fixes had narrowed the cases in which signers carry on, and each left another.
 
 **The rule.** `Settle` succeeds only if the journal holds the block, and every ancestor that is neither settled nor final. It holds only blocks that the signers made, and keeps them until they are final. `tessel group adopt` is `Settle` without that check.
+While one waits, a held block below it is settled only if no earlier move can have left it ([B4400](bugs/B4400-thief-revived-unwound-blocks.md)).
 So the rule does not ask how the signers came to a foreign block. Building on one can be undone by a forced record, and only finality cannot.
 
 ## Options

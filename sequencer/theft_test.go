@@ -106,6 +106,21 @@ func TestBlocksThatWereCarriedOnFromAreSettledOnlyOnceAdopted(t *testing.T) {
 	})
 }
 
+func TestRestartedSignersSettleNoUnwoundBlockThatAThiefHasBroughtBack(t *testing.T) {
+	withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {
+		fork, unwound := m.seal(1), m.seal(2)
+		g.wantNodesAt(unwound)
+		g.check(m.Unwind(fork))
+		g.wantNodesAt(m.seal(1))
+		stolen := g.spreadChildOf(unwound).Header
+		g.check(g.tryAgain(m))
+		g.wantAdoptionAskedFor(m, unwound, stolen)
+		g.check(m.Adopt(g.Context(), stolen.Ref()))
+		g.check(m.Settle(g.Context(), unwound.Ref()))
+		g.check(m.Settle(g.Context(), m.seal(1).Ref()))
+	})
+}
+
 func TestACertificateOrAnUnwindEndsTheWaitForAnAdoption(t *testing.T) {
 	for _, certified := range []bool{false, true} {
 		withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {

@@ -30,14 +30,18 @@ type Decisions struct {
 }
 
 // CheckSigned fails unless the journal holds a block of its chain, and each ancestor that is neither settled nor final.
-// Any other came from a node, and may be a thief's. The error names the command that adopts them all.
+// Any other came from a node, and may be a thief's. So may the choice of the branch below that, if the signers had left it.
+// The error names the command that adopts them all.
 func (j *Journal) CheckSigned(block, final chain.Ref) error {
 	now := j.State()
 	sure := max(now.Settled.Height, final.Height, j.file.First().Height)
-	if now.Base == nil || j.unheldAbove(sure, block).Height <= sure {
+	if now.Base == nil || block.Height <= sure {
 		return nil
 	}
 	last := j.unheldAbove(sure, now.Base.Ref())
+	if last.Height <= sure || (j.unheldAbove(sure, block).Height <= sure && !j.mayHaveLeft(block)) {
+		return nil
+	}
 	return fmt.Errorf("the signers have no record of signing block %d, and perhaps others above block %d, so they settle none of those nor any later one; "+
 		"if those blocks are your own, as after a restore or a move to new signers, run `tessel group adopt %d:%s`; if they may be a thief's, revoke the key as docs/keys.md says",
 		last.Height, sure, last.Height, last.Hash)
@@ -49,6 +53,19 @@ func (j *Journal) unheldAbove(height uint64, block chain.Ref) chain.Ref {
 		block = e.ParentRef()
 	}
 	return block
+}
+
+// mayHaveLeft is false if a block that the journal holds was on its chain until its last move, since only a move leaves one.
+func (j *Journal) mayHaveLeft(block chain.Ref) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	moves := 0
+	for _, f := range j.files[slices.Index(j.files, j.index.places[block].file)+1:] {
+		if !f.hasBlocks() {
+			moves++
+		}
+	}
+	return moves > 1
 }
 
 // Format is the first in which an entry can have these decisions.
