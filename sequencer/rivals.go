@@ -96,7 +96,8 @@ func (s *Sequencer) checkRivals(status api.Status, head *chain.Header) error {
 	case final.Height > head.Height, final.Height == head.Height && final.Height > 0 && final != head.Ref():
 		return fmt.Errorf("%w: block %s is final, and the sequencer would build on block %s", ErrNodeBehind, final, head.Ref())
 	case best.Weight > 0 && best.Beats(api.TipOf(head)) && !s.isOverruled(best.Ref()) && !s.isOwn(best.Ref()):
-		return &Conflict{best.Ref(), fmt.Errorf("%w: it knows of block %s, which beats the sequencer's block %s", ErrNodeBehind, best.Ref(), head.Ref())}
+		return &Conflict{best.Ref(), fmt.Errorf("%w: it knows of block %s, which beats the sequencer's block %s%s",
+			ErrNodeBehind, best.Ref(), head.Ref(), s.journal.VouchedClause(highestFinal(status)))}
 	}
 	return nil
 }

@@ -121,6 +121,35 @@ func TestRestartedSignersSettleNoUnwoundBlockThatAThiefHasBroughtBack(t *testing
 	})
 }
 
+func TestSignersNameInFullTheBlockToWhichARevocationGoesBack(t *testing.T) {
+	withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {
+		fork, last := m.seal(1), m.seal(2)
+		inFull := fmt.Sprintf("vouch for blocks up to %d:%s", last.Height, last.Hash())
+		g.spreadChildOf(fork)
+		_, err := m.Extend(g.Context(), emptyDraft())
+		g.wantError(err, inFull)
+		for range 2 {
+			g.check(g.tryAgain(m))
+			own := m.seal(3)
+			g.wantError(m.Settle(g.Context(), own.Ref()), inFull)
+			g.spreadChildOf(own)
+			_, err = m.Extend(g.Context(), emptyDraft())
+			g.wantError(err, inFull)
+		}
+	})
+}
+
+func TestSignersVouchForNoBlockThatTheyHaveUnwound(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, m, _, _ *fakeMember) {
+		settled, unwound := m.seal(1), m.seal(2)
+		g.check(m.Settle(g.Context(), settled.Ref()))
+		g.check(m.Unwind(settled))
+		g.spreadChildOf(unwound)
+		g.check(g.tryAgain(m))
+		g.wantError(m.Settle(g.Context(), unwound.Ref()), fmt.Sprintf("vouch for blocks up to %d:%s", settled.Height, settled.Hash()))
+	})
+}
+
 func TestACertificateOrAnUnwindEndsTheWaitForAnAdoption(t *testing.T) {
 	for _, certified := range []bool{false, true} {
 		withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {

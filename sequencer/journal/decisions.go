@@ -33,8 +33,7 @@ type Decisions struct {
 // Any other came from a node, and may be a thief's. So may the choice of the branch below that, if the signers had left it.
 // The error names the command that adopts them all.
 func (j *Journal) CheckSigned(block, final chain.Ref) error {
-	now := j.State()
-	sure := max(now.Settled.Height, final.Height, j.file.First().Height)
+	now, sure := j.State(), j.sureHeight(final)
 	if now.Base == nil || block.Height <= sure {
 		return nil
 	}
@@ -43,8 +42,8 @@ func (j *Journal) CheckSigned(block, final chain.Ref) error {
 		return nil
 	}
 	return fmt.Errorf("the signers have no record of signing block %d, and perhaps others above block %d, so they settle none of those nor any later one; "+
-		"if those blocks are your own, as after a restore or a move to new signers, run `tessel group adopt %d:%s`; if they may be a thief's, revoke the key as docs/keys.md says",
-		last.Height, sure, last.Height, last.Hash)
+		"if those blocks are your own, as after a restore or a move to new signers, run `tessel group adopt %d:%s`; if they may be a thief's, revoke the key as docs/keys.md says%s",
+		last.Height, sure, last.Height, last.Hash, j.VouchedClause(final))
 }
 
 // unheldAbove is the highest of a block and its ancestors that the journal does not hold. It looks no lower than a height.
@@ -53,6 +52,30 @@ func (j *Journal) unheldAbove(height uint64, block chain.Ref) chain.Ref {
 		block = e.ParentRef()
 	}
 	return block
+}
+
+// sureHeight is that up to which the chain is settled or final.
+func (j *Journal) sureHeight(final chain.Ref) uint64 {
+	return max(j.State().Settled.Height, final.Height, j.file.First().Height)
+}
+
+// VouchedClause ends an error with the journal's latest tip that has no foreign block below it, unless a settled or final block has passed that.
+// A revocation goes back to that block, which may be on no node's chain.
+func (j *Journal) VouchedClause(final chain.Ref) string {
+	sure := j.sureHeight(final)
+	j.mu.Lock()
+	files := j.files
+	j.mu.Unlock()
+	for i, f := range slices.Backward(files) {
+		h, endsRun := f.tip(), i == len(files)-1 || !files[i+1].hasBlocks()
+		if !endsRun || j.unheldAbove(sure, h.Ref()).Height > sure {
+			continue
+		} else if j.Excludes(h.Ref(), final) || j.Excludes(h.Ref(), j.State().Settled) {
+			break
+		}
+		return fmt.Sprintf("; the signers vouch for blocks up to %d:%s", h.Height, h.Hash())
+	}
+	return ""
 }
 
 // mayHaveLeft is false if a block that the journal holds was on its chain until its last move, since only a move leaves one.
