@@ -7,11 +7,14 @@
 #
 # DIR, on the disk, is /var/tmp/tessel-whole-job unless given. It keeps the report and the logs, under the seed. The variables:
 #
-#   RELEASE=     a checkout of 28fb20fa, whose nodes and signers run instead. It cannot rotate a key while it runs, so that is left out
-#   SCENARIO=    another scenario
+#   RELEASE=       a checkout of 28fb20fa, whose nodes and signers run instead. It cannot rotate a key while it runs, so that is left out
+#   SCENARIO=      another scenario
+#   COLD= OTHERS=  the cores of the cold node and of all else, such as 24-31 and 0-23. By default they share
+#   FLAGS=         more flags of tessel-lab run
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
-: "${RELEASE:=}" "${SCENARIO:=$root/scenarios/whole-job.yaml}"
+all=0-$(($(nproc --all) - 1))
+: "${COLD:=$all}" "${OTHERS:=$all}" "${FLAGS:=}" "${RELEASE:=}" "${SCENARIO:=$root/scenarios/whole-job.yaml}"
 lab=$(realpath "${RELEASE:-$root}")/bin/tessel-lab
 memory=$(mktemp -d -p /dev/shm)
 trap 'rm -rf "$memory"' EXIT
@@ -45,9 +48,12 @@ run() {
 	sed "${RELEASE:+/do: rotate/d}" "$SCENARIO" >"$out/whole-job.yaml"
 	cd "$out"
 	status=0
-	"$lab" run whole-job.yaml --backend local --seed "$1" --dir "$memory" --cold-dir cold --limit-memory "$root/bench/limited.sh" \
-		--report report.json --record record || status=$?
-	cp "$memory"/*.log cold/*.log .
+	printf '#!/bin/sh\nexec taskset -c %s "%s" "$@"\n' "$COLD" "$root/bench/limited.sh" >limited
+	chmod +x limited
+	# shellcheck disable=SC2086 # FLAGS is several words
+	taskset -c "$OTHERS" "$lab" run whole-job.yaml --backend local --seed "$1" --dir "$memory" --cold-dir cold --limit-memory "$out/limited" \
+		$FLAGS --report report.json --record record || status=$?
+	find "$memory" cold -maxdepth 1 -type f -exec cp {} . \;
 	rm -r cold
 	seal late "from a block's time to the call of Seal"
 	seal signing "from the call of Seal to the signing"

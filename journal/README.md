@@ -174,6 +174,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [real-processes.md](real-processes.md) | Wide-area links and power cuts for real processes |
 | [many-machines.md](many-machines.md) | The peak, a failover and the reorgs on 100 to 4,000 real nodes, with every run |
 | [where-the-time-goes.md](where-the-time-goes.md) | The lag at full size, by step, beside its limit, and why the last nodes are last |
+| [whole-job.md](whole-job.md) | How much of the peak, with a real group and a cold node, one machine holds, and why that node misses |
 | [proof-on-many-machines.md](proof-on-many-machines.md) | The shipped program under a silent leader, the peak beside the release, and the three failures on 1,000 nodes |
 | [swarm.md](swarm.md) | Thousands of small random scenarios, and the bugs that they found |
 | **Kinds of bug, removed** | |
