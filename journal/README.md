@@ -163,6 +163,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | **The code** | |
 | [structure.md](structure.md) | Splitting the stages, and showing that nothing else changed |
 | [smaller-manual.md](smaller-manual.md) | The manual's size, what was cut from it, and where that is now |
+| [trial-of-the-manual.md](trial-of-the-manual.md) | A new reader follows every guide: what failed, what the cuts had lost, and what was not run |
 | [stage-interface.md](stage-interface.md) | Driving every stage through one interface |
 | [folded-headers.md](folded-headers.md) | One fork choice for all unfinalized headers, in bounded memory |
 | **Instruments** | |
