@@ -12,11 +12,11 @@ It read each guide before any source, and ran the pages' own blocks of commands,
 | An Ethereum chain | all four steps, the payment and its receipt, an unwind, and the variant with one signer | worked |
 | Execution clients | the set-up, beside `tessel-signer devnet`, and a payment by viem | **failed.** It works as it is now written |
 | Operating | every block of commands but those that install and `completion`, with 1,000 blocks of history for 3,000 | worked |
-| | The systemd steps, on a private copy of `/etc` | The units verify. A node ran as its user with the unit's command |
+| | The systemd steps, on a private copy of `/etc` | The units verify. All four programs ran as their users, with the units' commands and settings files, but without the units' sandbox |
 | Launching; moving a chain | every block of commands, and a start from a saved state | worked, but see the table below |
 | Signers | founding, a restart of each in turn, a restore of all three from backups with `adopt`, a release, a repair and a replacement, all with `tessel-signer` | The replacement **left wallets unable to send** |
-| Keys | a rotation on the Ethereum chain; a new finality key and a revocation, with no thief, on a devnet | worked, once the reader had guessed what `KEY` and `CHANGES` are |
-| Transactions; the RPC | every example | worked |
+| Keys | a rotation on the Ethereum chain; adding rules keys to a lone signer's chain, and a rotation there; a new finality key and a revocation, with no thief, on a devnet | worked, once the reader had guessed what `KEY` and `CHANGES` are |
+| Transactions; the RPC | every example, and a subscription to each topic | worked |
 | Upgrading | a backup and its restore | worked |
 
 ## What was found
@@ -38,7 +38,7 @@ All of these were mended in the pages, and no program was changed.
 
 ## What the cuts had lost
 
-The reader compared `519090a1` with `94cf65a1` for the guides, storage and the protocol, and for the first part of the threat model. These still held, and were put back:
+The reader compared `519090a1` with `94cf65a1` for the guides, storage, the relay, the protocol and the threat model. These still held, and were put back:
 
 - The users and settings files of the other three systemd units.
 - That a request of 3 KiB needs no reservation only if it has few keys, and which subscriptions and waits can lose their connection.
@@ -51,7 +51,7 @@ The rest of the tables on halts, checkpoints and damage agreed with the parts of
 ## What was not run
 
 - systemd itself, which is not this machine's init, and `sysctl --system`, which would have changed a shared machine. The container image.
-- `go test ./...`, `deploy/release`, the balancers' files, the lab's page, and the WebSocket's subscriptions.
+- `go test ./...`, `deploy/release`, the balancers' files, and the lab's page.
 - `--client-sync`, a geth that prunes, `--from`, and a watcher with a parent chain.
-- Moving a member, `overrule`, leaving a wrong certificate, adding rules keys, a rotation by a genesis file, and upgrades from a release.
-- The cuts to the pages on the lab, the architecture and the relay's design were not compared. Only their present text was read.
+- Moving a member, `overrule`, leaving a wrong certificate, a rotation by a genesis file, and upgrades from a release.
+- The cuts to the pages on the lab and the architecture were not compared. Only their present text was read.
