@@ -29,3 +29,6 @@ A live node's `finalized` may still be a minute old beside such a peer.
 ## Test
 
 `core.TestANodeBesideACrowdedPeerSoonGetsTheCertificateThatItsProofNames`, in the simulator. Before, three of its four newcomers refused with the same words, whether or not they had a crowd of their own.
+
+On real processes, `crowded` was changed for a trial so that a certificate is signed just after the new nodes have joined. In two runs each, on a busy machine,
+the six nodes went live 5, 6, 7, 14, 73 and 93 s later at `519090a1`, and 4 to 15 s later at `94cf65a1`. The job itself is unchanged.
