@@ -183,6 +183,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [runbooks-under-faults.md](runbooks-under-faults.md) | The group's procedures, followed with faults at their steps |
 | [settled-finality.md](settled-finality.md) | A watcher has the signers settle a block before it signs, and no node counts its peers |
 | [adopting-blocks.md](adopting-blocks.md) | Signers settle only what their journal has signed, or an operator has adopted |
+| [trial-of-adopting.md](trial-of-adopting.md) | What a tester found in that rule, with thieves, restores and upgrades |
 | [fitness-to-lead.md](fitness-to-lead.md) | A member keeps the lead only while it shows that it can build |
 | [emptying-a-state.md](emptying-a-state.md) | One place emptied a state, and only on a named proof. **Replaced** by [replacing-a-state](replacing-a-state.md) |
 | [replacing-a-state.md](replacing-a-state.md) | No state is deleted before its replacement's root is checked |
