@@ -2,8 +2,8 @@
 
 Many figures for [one node](../results/one-node.md) and for [catching up](../results/catch-up.md) came from a busy disk, were extrapolated, or had not been run. This page has every run that replaced them, and what stands in the way of each miss. **The product was not changed.**
 
-All runs are real, with seed 1. Unless they say otherwise they are of `519090a1` on the *shared machine*: the node had 8 cores of a virtual Zen 5 and the disk to itself, while the other 24 cores had a load of 80 to 160. One of those serves the disk's interrupts.
-`fio` gave 103,000 to 122,000 aligned reads of 8 KiB a second, and 1.4 to 1.6 GB of synced writes.
+All runs are real, with seed 1. Unless they say otherwise they are of `519090a1` on the *shared machine*: the node had 8 cores of a virtual Zen 5 and the disk to itself, while the other 24 cores had a load of 80 to 390. One of those serves the disk's interrupts.
+`fio` gave 103,000 to 136,000 aligned reads of 8 KiB a second, and 1.4 to 1.7 GB of synced writes.
 
 ## Back after a minute of the peak
 
@@ -40,6 +40,16 @@ The last gains 2 to 17% here. But the goals assume a disk of 700 MB a second, wh
 I had expected idle gaps between runs, or too shallow a queue, and found neither. With the sweep, blocks waited for it for 8% of the time, and it moves 12 MB for each. So the node is within a tenth of the store, and the store at what the disk gives such reads.
 Only smaller reads would help, which is [a new format](keeping-the-disk-busy.md#what-stands-in-the-way): this disk gives 120,000 to 129,000 of up to 4 KiB.
 
+## Longer absences, and snapshots
+
+**Twelve hours** were run at a hundredth: `scale make --keys 23437500`, roots for blocks of 131,072 bytes, and `scale join --returning --blocks 4320 --lag 180`, with the server's upload held to 125 MB/s.
+The node was at the tip after 15.5, 18.2 and 17.8 s, having read 7.4 GB and written 4.8. That is the whole state written once, as a spill does, and far fewer bytes than a read for each write would take.
+A hundred times those bytes take 29 minutes at 700 MB a second. But the node had 700 MB, where its share would be 160, and nobody has run a spill of 300 GB.
+
+**Scaled time** had the corrected cap of `21100kB`. Joins took 71.8, 71.3 and 71.9 s, and returns 90.5, 89.1 and 90.6. The release, at `19MB`, which it counts without headers, took 63.3 and 191.3. So its join was the quicker, by 8 s, in one run; that was not traced.
+
+**A snapshot** cost its taker 5.8, 6.6 and 6.4 s a GB, so two runs miss the limit of 6. [No line of that is large](returning-without-waits.md#the-cpu-of-taking-a-snapshot).
+
 ## Joining 300 GB, by arithmetic
 
 A link of 1 Gbit/s carries the state in 47 minutes, or 51 beside the peak's blocks. The node then has the blocks of that time to apply, and the 18,000 that were above finality.
@@ -52,6 +62,30 @@ A link of 1 Gbit/s carries the state in 47 minutes, or 51 beside the peak's bloc
 
 So the peak's limit of 75 minutes needs at least 90,000 writes a second above finality.
 
+## A block every 2 s
+
+Each round ran a cold node, a warm one and one with slow fsyncs on the same 8 cores, with their blocks 0.6 s apart or more. In the second the neighbours were on those cores too.
+
+| | First round | Second | In the way |
+|---|---|---|---|
+| CPU a block: cold; warm, ms | 188; 163 | 159; 141 | [hundreds of small wake-ups](one-reader.md#the-budget), and [the store's layout](patched-pages.md#what-stands-in-the-way) |
+| Last byte to answerable, median and worst: cold; warm, ms | 6.3, 28; 3.5, 4.6 | 6.2, 21; 4.3, 12 | |
+| The same with fsyncs of 5 ms | 14.5, 17.4 | 14.2, 18.4 | [two waits in a row](head-record.md#fewer-waits) |
+| A reorg of 20, s | 3.12, 3.21 | 3.23, 3.31 | [the sequencer's uplink, and surplus chunks](reorg-at-link-speed.md#one-block-every-138-ms). It took the node 2.5 to 2.7 s of CPU |
+| The same with the sequencer on 1 Gbit/s | 2.77 | 2.90 | not traced. The simulator gives 2.2 |
+
+## One bad sector
+
+A node joined a chain of 3 GB at the peak, from one real peer on the same cores and disk. It was watched for 30 s, a sector of its buckets was zeroed, and it was watched for 30 more. It met the damage each time. Every proof was right, and none was refused.
+
+| | First | Second | Third |
+|---|---|---|---|
+| The worst block's lag: before; after, ms | 2,150; 192 | 196; 314 | 155; 201 |
+| The slowest query: before; after, ms | 153; 49 | 24; 39 | 30; 21 |
+| The join, s; the server's CPU a GB, s | 12; 5.6 | 38; 20 | 56; 27 |
+
+The lag of 2 s came in the 30 s after the join, on a sound disk. The slow joins came while the machine's load was over 200, and finality stood still, so the server had ever more blocks to undo for each chunk. Neither was traced.
+
 ## Ten minutes of the peak
 
 On the shared machine the neighbours and the sequencer, which are one process, had too little CPU to keep the pace. So tip lag says nothing in these two runs.
@@ -59,4 +93,4 @@ On the shared machine the neighbours and the sequencer, which are one process, h
 | | Result |
 |---|---|
 | 31 times the memory | All 6,000 blocks came in 600 s, but up to 23 s late and in bursts. Last byte to answerable was 24 ms at the median, 288 at p99 and 900 at worst. No query was refused, and their p99 was 6.4 ms. A block wrote 12.9 MB. In the 200 blocks before, with more in memory than its share, p99 was 909 ms and a block wrote 23 MB |
-| 20,000 queries a second | **It failed.** The sequencer fell over 30 s behind its own dates. The node then refused a query, as it was applying blocks that it had fetched, and that ended the caller |
+| 20,000 queries a second | **It failed.** The sequencer fell over 30 s behind its own dates. The node then refused a query, as it was applying blocks that it had fetched, and that ended the caller. Blocks were up to 30 s late, and 4.8 s from their last byte |
