@@ -35,8 +35,28 @@ func startDevnet(t testing.TB, flags ...string) *network {
 	return startDevnetIn(t, t.TempDir(), flags...)
 }
 
+// launchDevnet has the tests of all processes take turns until a devnet has its genesis.
+// Two of the same millisecond would be one chain, whose signers have the same addresses (B4440).
+func launchDevnet(t testing.TB, dir string, flags ...string) *testproc.Process {
+	turn, err := os.Open(".")
+	check(t, err)
+	defer turn.Close()
+	check(t, syscall.Flock(int(turn.Fd()), syscall.LOCK_EX))
+	process := launch(t, append([]string{"devnet", "--dir", dir}, flags...)...)
+	await(t, "genesis.json", func() bool {
+		select {
+		case <-process.Exited:
+			return true
+		default:
+			_, err := os.Stat(filepath.Join(dir, "genesis.json"))
+			return err == nil
+		}
+	})
+	return process
+}
+
 func startDevnetIn(t testing.TB, dir string, flags ...string) *network {
-	n := &network{process: launch(t, append([]string{"devnet", "--dir", dir}, flags...)...)}
+	n := &network{process: launchDevnet(t, dir, flags...)}
 	t.Cleanup(func() {
 		if logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*")); t.Failed() {
 			for _, log := range logs {

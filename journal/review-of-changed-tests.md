@@ -185,3 +185,21 @@ It has since gone back to 300, for each connection (`W7`). Both nodes dial after
 `TestASignerCanBeOpenedAfterUnwindingBelowWhatItsNodeHadFinalized` now has its node down during the `Unwind`, which [is otherwise refused](bugs/B1822-unwind-below-finality.md). A second reader found it [as strict](review-of-tests-since-3a3940b7.md).
 
 The test of a refused connection now stops its node from the watcher's disk, since [only a bare client](bugs/B1962-published-certificate-is-destroyed.md) takes a certificate back. That has had no second reader.
+
+## The changes after `519090a1`
+
+A reader (a model) that wrote none of them read every changed test, scenario and judge up to `34e3a197`. No limit or seed was loosened, and no assertion was dropped.
+
+| Change | Verdict |
+|---|---|
+| The tests of B4200, B4220, B4240, B4241, B4320, B4400 and B4401 | Each fails without its fix. B4220's table tests only the arithmetic, and no test runs a signer that is short of memory |
+| `wantThiefLeft` | Stricter: it also refuses a descendant of the thief's block. Three tests that use it have lost their marks |
+| `group.py`'s restore | Stricter: a watcher must be refused until the adoption. Read, and not run |
+| `whole-job.yaml` | **An easier load under the same ten limits:** a third of the state, two warm nodes for four, 873 MB for 750, and all files but the cold node's in memory. Its results say what ran, and the journal has the larger runs, which missed. Its second fault now waits until a successor has signed, so it cannot miss that |
+| The lab's stream of headers (B4380) | It shortens only the lab's own wait. Every answer is still judged by its header. On shaped links, figures from before it are not comparable |
+| Two tests of `lab/ci` (B4340) | They skip only without `sh`, `sleep` or `git`, and run where CI does. A skip would be listed, and would not fail CI |
+
+Every new test passed at least 20 times in a row on two overloaded cores, without the race detector. One older way to fail by chance turned up: [B4440](bugs/B4440-devnets-of-one-millisecond.md).
+
+In 150 random orders of sealing, unwinding, theft, restarting and settling, on a fake clock, neither a group nor a lone signer settled or vouched for a block off its own chain. They had no rules records or restored disks.
+A forced record without a certificate can still revive unwound blocks: [B4441](bugs/B4441-revocation-without-a-certificate.md). Beyond their tests, the fixes of B4220, B4240, B4241 and B4320 were only read, and nothing was found.
