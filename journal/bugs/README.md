@@ -847,6 +847,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4220](B4220-signers-state-had-fixed-memory.md) | A signer's state had 192 MiB of memory on any machine | fixed |
 | [B4240](B4240-certificate-never-comes-from-a-crowded-peer.md) | A new node beside a crowded peer waited minutes for the certificate that its proof named | fixed |
 | [B4241](B4241-new-peers-take-all-polls.md) | Peers that kept dialling anew took all of a node's polls | fixed |
+| [B4242](B4242-a-new-row-broke-the-second-client.md) | Two new rows in the specification failed the second client's test | fixed |
 | [B4320](B4320-kill-during-an-early-download.md) | A kill during an early download cost a node its head | fixed |
 | [B4340](B4340-tests-need-a-shell-and-git.md) | `go test ./...` failed on a machine that has only Go | fixed |
 | [B4380](B4380-probes-waited-for-the-list-of-headers.md) | On links shaped from outside, the lab counted its own polling as a node's lag | fixed |

@@ -149,6 +149,7 @@ test('on a devnet, the client', { timeout: 600_000 }, async t => {
     const fields = {
       Announce: { header: Buffer.concat([raw, signature]) },
       Finality: { certificate },
+      NoncePath: { digest: Buffer.alloc(32, 1), header: Buffer.concat([raw, signature]) }, // a wrong path for the digest in Nonces would be a lie
       Chunk: { chunk: pulled }
     }
     const limits = publishedLimits()
