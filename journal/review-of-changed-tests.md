@@ -199,7 +199,8 @@ A reader (a model) that wrote none of them read every changed test, scenario and
 | The lab's stream of headers (B4380) | It shortens only the lab's own wait. Every answer is still judged by its header. On shaped links, figures from before it are not comparable |
 | Two tests of `lab/ci` (B4340) | They skip only without `sh`, `sleep` or `git`, and run where CI does. A skip would be listed, and would not fail CI |
 
-Every new test passed at least 20 times in a row on two overloaded cores, without the race detector. One older way to fail by chance turned up: [B4440](bugs/B4440-devnets-of-one-millisecond.md).
+Every new test passed at least 20 times in a row on two overloaded cores, without the race detector. With it, the new test of `e2e` passed once, and once was stopped after 330 s on under half a core, where its leaders kept losing their lease ([B1342](bugs/B1342-starved-leaders-lose-their-lease.md)). CI reserves six cores for it.
+One older way to fail by chance turned up: [B4440](bugs/B4440-devnets-of-one-millisecond.md).
 
 In 150 random orders of sealing, unwinding, theft, restarting and settling, on a fake clock, neither a group nor a lone signer settled or vouched for a block off its own chain. They had no rules records or restored disks.
 A forced record without a certificate can still revive unwound blocks: [B4441](bugs/B4441-revocation-without-a-certificate.md). Beyond their tests, the fixes of B4220, B4240, B4241 and B4320 were only read, and nothing was found.
