@@ -41,6 +41,8 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B1501](bugs/B1501-thin-publisher-answers-nobody.md) | Behind a publisher with about 500 kbit/s up, about one new network in twelve has nodes that are up to 18 s behind. | partly open | 5: P41 |
 | [B1880](bugs/B1880-full-block-outlasts-its-chunks.md) | A block or a run that takes over 20 s to leave a thin publisher, or over 8 s without UDP, can keep all nodes behind for a minute or two. | partly open | 5: P42 |
 | [B4074](bugs/B4074-a-thin-link-wins-a-trial-of-tcp.md) | A node with only 1.5 times the chain's rate, among peers that hold answers back, can move most of its peers to TCP for no gain, and is then up to 20 s behind for minutes. A wider link should avoid it. | open | 5: P42 |
+| [B4280](bugs/B4280-runs-outlast-thin-uplinks.md) | If a run of large blocks takes every node's uplink 8 s, nodes fall about 13 s behind, some twice that, and refuse queries, and then recover. Size the uplinks for the runs, and not for the mean. | open | 5: P42 |
+| [B4281](bugs/B4281-site-of-ten-falls-behind.md) | With blocks of 500 KB, ten nodes behind a link of 5.5 times the chain's rate can go live, and then fall over 100 s behind together. A wider link should avoid it. | open | 5: P42 |
 
 **These pass a bound, refuse without need, or break a lesser promise.**
 

@@ -12,10 +12,10 @@ A tester (a model) traced the worlds in which nodes never arrived, and reviewed 
 | 6610355 | none was looked for | It passed its one draw, as it had once before |
 | Thin nodes among drippers | [B4073](bugs/B4073-one-high-estimate-kept-a-thin-node-in-the-relay.md), and [B4074](bugs/B4074-a-thin-link-wins-a-trial-of-tcp.md), which is open | |
 
-[The results](../results/simulated.md) have the fresh worlds. Those were chosen for being cheap to run, and had no control, so they show only that the fixes broke nothing common.
+`519090a1:results/network.md` has the fresh worlds. Those were chosen for being cheap to run, and had no control, so they show only that the fixes broke nothing common.
 
 Two failed, and both are overloaded and have thin publishers. At `83e6ae3e` they fail too. World 9930023 misses only its p99, and passes in another draw with either program.
-In 9930022, whose par is 6.8 s, all nodes are late and none is live when the run ends, in both draws of both programs. That was not traced, and has no test.
+In 9930022, whose par is 6.8 s, all nodes are late and none is live when the run ends, in both draws of both programs. That is [B4280](bugs/B4280-runs-outlast-thin-uplinks.md).
 
 ## The review of `6660023f`
 

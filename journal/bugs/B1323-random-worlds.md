@@ -66,6 +66,8 @@ Worlds of 50 nodes had made the bug look rarer than it is. None had a ban, a wro
 
 **World 6610355** had no stall in one draw at `6660023f`, but narrowly: one start took 29.9 s, and one node was 2.7 s late. That node, on 8 Mbit/s down and 1 up, often took all 35 stripes from two or three parents, and was late as it replaced them.
 
+[Later worlds](../measuring-again.md#worlds), at `519090a1`, failed about as often. In 7340031 one node never went live.
+
 ## Fix
 
 These were tried on 5518215 with 40 nodes and seed 1, and dropped. With none of them 4 nodes failed, and the worst was 9.2 s behind.

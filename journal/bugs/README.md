@@ -848,6 +848,8 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4240](B4240-certificate-never-comes-from-a-crowded-peer.md) | A new node beside a crowded peer waited minutes for the certificate that its proof named | fixed |
 | [B4241](B4241-new-peers-take-all-polls.md) | Peers that kept dialling anew took all of a node's polls | fixed |
 | [B4242](B4242-a-new-row-broke-the-second-client.md) | Two new rows in the specification failed the second client's test | fixed |
+| [B4280](B4280-runs-outlast-thin-uplinks.md) | Where all uplinks are thin, each run of large blocks leaves the whole network behind | open |
+| [B4281](B4281-site-of-ten-falls-behind.md) | Ten nodes that share room for five copies of large blocks fall minutes behind | open |
 | [B4320](B4320-kill-during-an-early-download.md) | A kill during an early download cost a node its head | fixed |
 | [B4340](B4340-tests-need-a-shell-and-git.md) | `go test ./...` failed on a machine that has only Go | fixed |
 | [B4380](B4380-probes-waited-for-the-list-of-headers.md) | On links shaped from outside, the lab counted its own polling as a node's lag | fixed |

@@ -52,3 +52,39 @@ func TestNodesWithoutUDPFindEnoughPathsForAHeavyChain(t *testing.T) {
 	run := simulateAny(t, scenarioAt(t, "../../scenarios/stalls/few-streams-for-a-heavy-chain.yaml").Plan(1))
 	shortfall{}.judge(t, run, steady.Judge(run, 90*time.Second, run.End))
 }
+
+// Each run of large blocks takes the mean uplink 8 s, and comes every 24. It takes a minute of one core.
+func TestANetworkOfThinUplinksClearsEachRunOfLargeBlocksInTime(t *testing.T) {
+	testmark.Long(t)
+	world, err := worlds.Generate(9930022)
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := simulate(t, world.Plan)
+	t.Run("within its bound", func(t *testing.T) {
+		verdict := steady.End(run)
+		t.Log(verdict)
+		shortfall{meanLag: 15, worstLag: 45, refusing: 70}.bound(t, run, verdict)
+	})
+	t.Run("as promised", func(t *testing.T) {
+		testmark.KnownBug(t, "B4280")
+		if stalls := report.New(run, world.Plan.Scenario).Stalls; stalls.Count() > 0 {
+			t.Error(stalls)
+		}
+	})
+}
+
+// Its site's link has room for five and a half copies of the chain. It takes a minute of one core.
+func TestASiteOfTenNodesStaysAtTheTipOfLargeBlocks(t *testing.T) {
+	testmark.Long(t)
+	world, err := worlds.Generate(7340000)
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := simulate(t, world.Plan)
+	onlyStalls(t, run)
+	t.Run("as promised", func(t *testing.T) {
+		testmark.KnownRace(t, "B4281")
+		shortfall{}.judge(t, run, steady.End(run))
+	})
+}
