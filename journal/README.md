@@ -169,6 +169,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | **Instruments** | |
 | [simulator.md](simulator.md) | A simulator that is fast enough to design with |
 | [worlds.md](worlds.md) | Random networks, scored against what their links allow; and failures that the lab had hidden |
+| [measuring-again.md](measuring-again.md) | Every simulated figure on the present relay: what the runs cost, GossipSub by degree, the misses beside the release, and fresh worlds |
 | [judging-worlds.md](judging-worlds.md) | A stricter judge of random worlds, and how the release and the new relay fare under it |
 | [quick-ci.md](quick-ci.md) | Running the whole CI side by side, and what bounds its time |
 | [choosing-what-ci-runs.md](choosing-what-ci-runs.md) | Checking one change in three minutes, where the race detector is spent, and a calm whole run |

@@ -110,7 +110,7 @@ Each belongs to an open bug, or to [a known way to fail](fates.md) that later tr
   If that peer is punched it cannot introduce them ([hole-punching.md](hole-punching.md#sybils-use-up-the-introductions)).
 - `K52`: A node with eight or more peers still drops a punched peer that fails only because it has been cut off, and that peer cannot dial it again. The relay should withdraw stripes that it cannot supply, and so not be blamed.
 - `K67`: With three neighbours, `onenode` often sees blocks arrive seconds late, even without load. Whether `unread-changes` makes that worse is not settled.
-- `K34`: `betrayal-in-reorg` took 15 s on 1,000 nodes, against its limit of 10, and has not been run there since [the rules for a backlog](reorg-at-link-speed.md). On 480 nodes it takes 8 to 9 s.
+- `K34`: `betrayal-in-reorg` [narrowly misses](../results/simulated.md#the-fast-chain-failovers-and-reorgs) its limit of 10 s on 1,000 nodes, and has not been run on 4,000.
   Offers are out of date in a backlog. The penalty that spreads stripes over parents only limits the harm of that, and has been priced only on 100 to 128 nodes.
 - `K42`: Depths in offers are believed ([what that and other lies gain](lying-to-the-relay.md)). Liars can lengthen tolls, put off a search for peers for two minutes, or have a thin publisher blame an honest root ([the review](review-of-changed-tests.md#the-deletion-of-the-modes)).
 
@@ -258,7 +258,7 @@ The rest of this page lists limits and missed goals of speed. A model read each 
 
 ## The relay under attack
 
-- A leech that asks only for what it is offered cannot be told from an honest child. `modest-leech` gives 655 ms against the 450 of `sybil-30`. About 100 ms of that is the price of granting a child's first stripes however long the queue is.
+- A leech that asks only for what it is offered cannot be told from an honest child. `modest-leech` gives 700 to 1,050 ms against the 450 of `sybil-30`. About 100 ms of that is the price of granting a child's first stripes however long the queue is.
 - Any peer can fetch every new block from the sequencer's node by hash: 49 copies in `starve`, against a limit of 10, or 13.5 with `--upload-limit` at 4 Mbit/s. [A default limit would break promise 5](relay-attacks.md#what-the-sequencer-uploads).
 - A new connection may again borrow 16 chunks, and subscribe from the oldest segment that is held.
 - Only `sybil-30` and `sybil-nat` have been run on 4,000 simulated nodes, in one placement. The other attacks have been run on 1,000 at most.
@@ -268,7 +268,7 @@ The rest of this page lists limits and missed goals of speed. A model read each 
 See [congestion-collapse.md](congestion-collapse.md).
 
 - When most of its peers are seconds behind too, as at the start of `thin-all`, two in three of a node's requests are refused, because "following" is taken to cover the newest blocks. Each costs a round trip.
-- In `overload` the slow nodes use 0.60 to 0.65 of their link, down from 0.70 ([left-behind.md](left-behind.md#what-it-cost)), and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). At full size the others' p99 is 423 ms, against a limit of 398.
+- In `overload` the slow nodes use half of their link, down from 0.70 ([left-behind.md](left-behind.md#what-it-cost)), and 0.8 is wanted ([thin-links.md](thin-links.md#overload)). The others' p99 [misses its limit](../results/simulated.md#other-scenarios-and-attacks) too.
 - When it sees only history, the transport takes peers that are all slow for a full downlink. The fetcher works around that; the relay is misled when it subscribes again.
 - Peers that drip together, and slow down in step whenever others are auditioned, limit the auditions to four peers a minute. No adversary does this yet.
 
