@@ -2,7 +2,7 @@
 """Runs one scenario, which aims one kind of fault at real nodes. See README.md."""
 import argparse, os, random
 
-import callers, certificates, fleet, folded, freshness, liars, packages, pieces, proofs, recovery, shuffled, signing, starts, terms, weather  # each adds its scenarios
+import callers, certificates, fleet, folded, freshness, liars, packages, pieces, proofs, recovery, shuffled, signing, starts, terms, upkeep, weather  # each adds its scenarios
 from rig import Net, counts, isolate, run_and_exit, say, violations
 from scenarios import SCENARIOS
 

@@ -119,14 +119,14 @@ def some_keys(rand, count):
     return [hexed(rand.choice(rand.choices([HOT, KEYS[:300], KEYS, LARGE, [b"never"]], [45, 25, 26, 1, 3])[0])) for _ in range(count)]
 
 
-def ask(caller, rand, pause):
+def ask(caller, rand, pause, first=0):
     """A steady mix of queries at one node."""
     low, high, seen = 0, 0, collections.deque(maxlen=60)
     while True:
         time.sleep(pause)
         near = rand.choice([low, low + 1, high, max(0, high - 1), high + 1, max(0, low - 1), rand.randint(low, high), rand.randint(low, high)])
         at = rand.choice(["latest", "latest", "finalized", near, near, near, rand.choice(seen or ["latest"])])
-        anywhere, dice, status = rand.choice([at, rand.randint(0, high), max(0, high - rand.randint(0, 60))]), rand.random(), None
+        anywhere, dice, status = rand.choice([at, rand.randint(min(first, high), high), max(0, high - rand.randint(0, 60))]), rand.random(), None
         try:
             if dice < 0.02:
                 caller.ready()
@@ -196,11 +196,11 @@ def hear_changes(record, name, ip):
         time.sleep(0.05)
 
 
-def follow(record, id, callers, genesis, rand, ending):
+def follow(record, id, callers, genesis, rand, ending, first=0):
     """Follows the changes from block 0, on one node after another, as docs/rpc.md says to. The last follower names no final block.
     One that is slow on purpose stops that for the last seconds, in which the node owes it the tip."""
     named = id < FOLLOWERS - 1
-    applied, final, selected = [genesis], {"height": 0, "hash": genesis}, FILTERS[id % len(FILTERS)]
+    applied, final, selected = [genesis], {"height": first, "hash": genesis}, FILTERS[id % len(FILTERS)]
     while True:
         caller, slow = rand.choice(callers), rand.random() < 0.2
         began, leave, after = time.time(), time.time() + 6 * rand.random(), applied[::-1][:4095] + applied[:len(applied) > 4095]
@@ -228,18 +228,20 @@ def follow(record, id, callers, genesis, rand, ending):
 
 def run(record, share, shares, nodes, genesis, args, stop, ending=None):
     """One of several processes. Nodes maps names to addresses."""
+    first = getattr(args, "height", 0)
+
     def seeded(*words):
         return random.Random(repr((args.seed, *words)))
 
     def everywhere():
         return [Caller(record, *node) for node in nodes.items()]
     for name, ip in list(nodes.items())[share::shares]:
-        background(ask, Caller(record, name, ip), seeded(name), 1 / args.rate)
+        background(ask, Caller(record, name, ip), seeded(name), 1 / args.rate, first)
         background(hear_heads, record, name, ip)
         if getattr(args, "timely", False):
             background(hear_changes, record, name, ip)
     for id in range(share, FOLLOWERS, shares):
-        background(follow, record, id, everywhere(), genesis, seeded("follower", id), ending)
+        background(follow, record, id, everywhere(), genesis, seeded("follower", id), ending, first)
     background(roam, everywhere(), seeded("roamer", share))
     for i in range(share, args.floods, shares):
         background(flood, everywhere(), seeded("flood", i))

@@ -90,6 +90,15 @@ class Judge:
         self.heads, self.followers, self.ended, self.calm = {}, {}, False, False
         self.offered, self.confirmed, self.certified = self.genesis, [], []  # what the signer's node was sent as final, and (time, block) of what it confirmed
         self.bases = {(e["node"], e["after"]["base"]["hash"]) for e in events if e["e"] == "call" and e["after"]}
+        self.first = self.move(events[0]) if "height" in events[0] else None
+
+    def move(self, begin: dict) -> model.Block:
+        """A moved chain's first block is every node's checkpoint. Block 0 then stands for having no state, under the one hash that nodes give that."""
+        b = self.final = self.offered = model.Signer().move(begin["height"], dict(model.decode_diff(bytes.fromhex(begin["state"]))))
+        statuses = (s for e in self.events for s in (e.get("before"), e.get("after"), e.get("status")) if s)
+        b.parent, self.diffs[b] = self.genesis, {}
+        self.blocks = {hexed(b.hash): b, next((s["head"]["hash"] for s in statuses if not s["head"]["height"]), None): self.genesis}
+        return b
 
     def hear(self, events):
         for self.event in events:
@@ -177,7 +186,7 @@ class Judge:
     def on_start(self, e):
         disk = self.disks[e["node"]]
         self.lives[e["node"]].append(life := self.Life(e, disk))
-        life.checkpoint = e["flags"]["checkpoint"] and self.block(e["flags"]["checkpoint"].split(":")[1])
+        life.checkpoint = e["flags"]["checkpoint"] and self.block(e["flags"]["checkpoint"].split(":")[1]) or self.first
         disk.checkpoints = disk.checkpoints + [life.checkpoint]
         if disk.history not in ("all", life.history):
             highest = max(b.height for b in self.blocks.values())
@@ -457,7 +466,7 @@ class Judge:
         if at in ("latest", "finalized"):
             return head if at == "latest" else self.block(s["finalized"])
         if isinstance(at, int):
-            return head.ancestor(at) if at <= head.height else None
+            return b if (b := head.ancestor(at)).height == at else None
         return self.block(at) if descends(head, self.block(at)) else None
 
     def asked(self, e, b, s, rule):
@@ -503,7 +512,7 @@ class Judge:
 
     def header(self, b, h):
         signed = b.time, b.weight, hexed(b.root), b.parent and hexed(b.parent.hash), self.signatures.get(b)
-        self.expect(model.H(unhex(h["raw"])) == b.hash and (not b.height or (h["time"], h["weight"], h["stateRoot"], h["parent"], h["signature"]) == signed), "P29 header", h)
+        self.expect(model.H(unhex(h["raw"])) == b.hash and (b in (self.genesis, self.first) or (h["time"], h["weight"], h["stateRoot"], h["parent"], h["signature"]) == signed), "P29 header", h)
 
     def retained(self, life, s, height):
         lowest = s["base"]["height"] + 1 if life.history == "all" else max(s["base"]["height"], s["head"]["height"] - life.history) + 1
@@ -560,7 +569,7 @@ class Judge:
         self.expect(b.beats(last) or not compatible(last, self.final), "P31 P40 subscriber went backwards", last, b)
 
     def on_resume(self, e):
-        f = self.followers.setdefault(e["follower"], {"at": self.genesis, "final": self.genesis})
+        f = self.followers.setdefault(e["follower"], {"at": self.first or self.genesis, "final": self.first or self.genesis})
         f["filter"], f["after"] = e["filter"], [self.block(h) for h in e["after"]]
         f["floor"] = f["final"].height * e["named"]  # a node that is not told cannot know what another has called final
         code = e["error"] and e["error"]["code"]

@@ -65,7 +65,7 @@ class Liar:
         peer.send(STATUS, {1: tip.bytes[:310], 3: spans, 4: spans, 5: True, 6: True})
         peer.send(ANNOUNCE, {1: tip.bytes[:310]})
         if self.way == "old-certificates":
-            for height in random.choices(range(1, self.net.final.height + 1), k=20):
+            for height in random.choices(range(signer.genesis.height + 1, self.net.final.height + 1), k=20):
                 peer.send(FINALITY, {1: signer.certificate(self.net.final.ancestor(height))})
         elif self.way == "certificate":
             peer.send(FINALITY, {1: (raw := signer.certificate(tip)[:96]) + signer.sequencer.sign(model.H(raw))})

@@ -136,7 +136,7 @@ class Block:
         return (self.weight, other.hash) > (other.weight, self.hash)
 
     def ancestor(self, height):
-        while self.height > height:
+        while self.height > height and self.parent:
             self = far if (far := getattr(self, "far", None)) and far.height >= height else self.parent
         return self
 
@@ -235,6 +235,17 @@ class Signer:
                              "sequencers": [{"fromHeight": 1, "publicKey": "0x" + self.sequencer.public.hex()}]}
         self.genesis = self.seal(None, {}, coded=False)
         assert self.genesis.hash.hex().startswith("dbbddc0aaf20b9f7"), "block 0 of vectors.json"
+
+    def move(self, height: int, pairs: dict[bytes, bytes]) -> Block:
+        """Begins the chain at that height, with that state."""
+        b, zero = Block(), decode_header(self.genesis.bytes[:HEADER.size])
+        b.parent, b.far, b.tree, b.keys, b.valid, b.height, b.weight, b.time = None, None, updated(None, pairs), [], True, height, height, zero.time
+        b.root = root_of(b.tree)
+        b.hash = H(HEADER.pack(*zero._replace(height=height, weight=height, root=b.root)))
+        self.genesis = self.blocks["0x" + b.hash.hex()] = b
+        self.genesis_file["block0"] |= {"height": height, "stateRoot": "0x" + b.root.hex()}
+        self.genesis_file["sequencers"][0]["fromHeight"] = height + 1
+        return b
 
     def key_for(self, height, wrong=False):
         return self.rotation[1] if self.rotation and (height >= self.rotation[0]) != wrong else self.sequencer

@@ -273,7 +273,7 @@ def main():
     for name, value in COMMON.items():
         parser.add_argument("--" + name.replace("_", "-"), nargs="+" if name == "down" else None,
                             type=float if name in ("rate", "interval", "down", "up", "source", "nat", "site_link") else int)
-    parser.set_defaults(power_cuts=False, keep=False, **COMMON | CASES[parser.parse_args().case])
+    parser.set_defaults(power_cuts=False, keep=False, height=0, **COMMON | CASES[parser.parse_args().case])
     args = parser.parse_args()
     isolate()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))

@@ -58,6 +58,10 @@ class Node:
         flags = {"history": self.history, "memory": r.choice(["32MiB", "64MiB", "1GiB"]), "checkpoint": self.checkpoint and repr(self.checkpoint),
                  "allow_stale_start": self is self.storm.source or r.random() < 0.3, "max_head_age": r.choice(["60s", "3s"]),
                  "no_udp": self is not self.storm.source and r.random() < 0.05, "no_datagrams": r.random() < 0.05} | self.storm.FLAGS
+        if self.storm.args.height and not self.from_checkpoint and (self.history == "all" or r.random() < 0.5):
+            flags["snapshot"] = self.storm.dir + "/first.state"
+        if self.storm.args.caps and self is not self.storm.source:
+            flags["upload_limit"] = r.choice([None, "2MB", "8MB"])
         fixed = {"genesis": self.storm.genesis, "datadir": self.dir, "listen": f"/ip4/{self.ip}/udp/{PEER_PORT}/quic-v1", "allow_net": self.storm.ALLOWED,
                  "rpc": f"{self.ip}:{RPC_PORT}", "submit": f"{self.ip}:{SUBMIT_PORT}", "bootstrap": self.parent and f"{self.parent.address()},{DECOY}"}
         if any(node.parent is self for node in self.storm.nodes):  # others have been given its id
@@ -239,7 +243,7 @@ class Node:
 
     def some_checkpoint(self):
         final = self.storm.chain.final
-        older = final.ancestor(max(1, int(final.height * self.rand.random())))
+        older = final.ancestor(self.storm.args.height + max(1, int((final.height - self.storm.args.height) * self.rand.random())))
         return self.rand.choice([final, final, older, older, None])
 
     def other_checkpoint(self):
@@ -369,7 +373,7 @@ class Chain:
 
     def __init__(self, storm):
         self.storm, self.signer, self.rand = storm, model.Signer(), random.Random(storm.args.seed)
-        self.tip = self.final = self.signer.genesis
+        self.tip = self.final = self.signer.move(storm.args.height, storm.first_state) if storm.args.height else self.signer.genesis
         self.signed, self.left, self.silent_until = [], [], 0
         self.blocks, self.mark = self.signer.blocks, HighWaterMark(self.signer, self.hand_over)
 
@@ -396,7 +400,7 @@ class Chain:
                 time.sleep(0.05)
 
     def certify(self):
-        if (b := self.final).height:
+        if (b := self.final) is not self.signer.genesis:
             self.storm.record("certifying", hash=hexed(b.hash))
             reply = self.hand_over("/", certificate_call(self.signer.certificate(b)))
             self.storm.record("certified", hash=hexed(b.hash), reply=reply)
@@ -530,7 +534,7 @@ class Chain:
         self.sign(self.below_tip(self.rand.choice([0, 1, 5])), meanwhile=lambda: (self.finalize(self.signed[-1]), time.sleep(0.5 * self.rand.random())))
 
     def certify_elsewhere(self):
-        b = self.final.ancestor(self.rand.choice([self.final.height, self.rand.randint(1, self.final.height)]))
+        b = self.final.ancestor(self.rand.choice([self.final.height, self.rand.randint(self.storm.args.height + 1, self.final.height)]))
         (node := self.rand.choice(self.storm.nodes[1:])).offer("/", certificate_call(self.signer.certificate(b)))
         mistake = model.Block()
         mistake.height, mistake.hash = b.height + len(self.signed) % (self.tip.height + 2 - b.height), os.urandom(32)
@@ -571,7 +575,8 @@ class Storm:
         os.makedirs(args.dir)
         self.args, self.dir, self.calm = args, args.dir, threading.Event()
         self.record, self.genesis = Record(args.dir + "/record.jsonl"), args.dir + "/genesis.json"
-        self.source = Node(self, "source", 0, "all")
+        self.source, rand = Node(self, "source", 0, "all"), random.Random(args.seed)
+        self.first_state = {k: rand.randbytes(rand.choice([1, 32, 200, 1500])) for k in clients.HOT + clients.KEYS[::2]}
         self.nodes = [self.source] + [Node(self, f"n{i + 1}", i + 1, *role) for i, role in enumerate(self.ROLES[:args.nodes - 1])]
         for i, node in enumerate(self.nodes[1:], 1):
             node.parent = self.nodes[(0 if i == 1 else 1 if i <= 4 else 4) * args.tree]
@@ -581,6 +586,12 @@ class Storm:
         with open(self.genesis, "w") as f:
             json.dump((chain := kind(self)).signer.genesis_file, f)
         return chain
+
+    def move(self) -> dict[str, object]:
+        """Builds the first state's file, and returns what the judge must know of it."""
+        lines = "".join(json.dumps({"key": hexed(k), "value": hexed(v)}) + "\n" for k, v in self.first_state.items())
+        subprocess.run([self.args.program, "snapshot", "build", "--from", "-", "--out", self.dir + "/first.state"], input=lines, text=True, check=True)
+        return {"height": self.args.height, "state": model.encode_diff(self.first_state.items()).hex()}
 
     def start_clients(self):
         for share in range(2):
@@ -602,7 +613,7 @@ class Storm:
 
     def run(self):
         args, chain, rand = self.args, self.chain, random.Random(self.args.seed)
-        self.record("begin", seed=args.seed, limit=TIP_LIMIT, liars=args.liars)
+        self.record("begin", seed=args.seed, limit=TIP_LIMIT, liars=args.liars, **self.move() if args.height else {})
         nft(FIREWALL)
         if args.tree:
             strangers = [f"{a.ip} . {b.ip}" for a in self.nodes for b in self.nodes if a.ip < b.ip and b.parent is not a]
@@ -612,7 +623,7 @@ class Storm:
         self.source.opened()
         for _ in range(args.history):
             chain.sign(chain.tip, coded=False)
-        chain.finalize(chain.tip.ancestor(max(1, args.history - args.lag)))
+        chain.finalize(chain.tip.ancestor(args.height + max(1, args.history - args.lag)))
         for node in self.nodes:
             node.checkpoint = node.from_checkpoint and node.some_checkpoint()
 
@@ -716,7 +727,7 @@ def common_arguments(description):
     parser.add_argument("--keep", action="store_true", help="keep the data directories")
     parser.add_argument("--mix-ups", action="store_true", help="damaged files may also be lengthened, swapped, or taken from another disk")
     parser.add_argument("--floods", type=int, default=0, help="further clients, which send batches and pipelined queries as fast as they can")
-    parser.set_defaults(tree=False, odd=False)
+    parser.set_defaults(tree=False, odd=False, height=0, caps=False)
     return parser
 
 
@@ -744,6 +755,8 @@ def main():
     parser.add_argument("--tree", action="store_true", help="each node can reach only one supplier, an archive that suffers too")
     parser.add_argument("--liars", type=int, default=0, help="how many lying peers dial each node but the signer's")
     parser.add_argument("--odd", action="store_true", help="also twins, empty states, vast weights and early certificates; and exports, imports and changes of --history")
+    parser.add_argument("--height", type=int, default=0, help="of the first block, for a chain that has moved here with a state")
+    parser.add_argument("--caps", action="store_true", help="most nodes have an --upload-limit")
     parser.add_argument("--selftest", action="store_true", help="then run selftest.py on the record")
     broken = run_and_judge(Storm, args := parser.parse_args())
     sys.stdout.flush()
