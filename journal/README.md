@@ -85,6 +85,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [freshness.md](freshness.md) | How nonces reach the signer and proofs come back, what that costs, and what liars can do to it |
 | [health.md](health.md) | Why a node's own delays do not end a refusal, how every unready node gets a finding, and what clocks and retired keys can do to staleness |
 | [naming-the-slow-step.md](naming-the-slow-step.md) | How a late node tells which step holds it up, and when it blames a quota, busy cores or a balancer |
+| [checking-every-promise.md](checking-every-promise.md) | How every promise was checked after the last change, what the storm could not see, and one bug |
 | [trial-of-finality.md](trial-of-finality.md) | What a tester found with real watchers under faults, and a verdict on each promise |
 | [trial-of-health.md](trial-of-health.md) | What a tester found in readiness, staleness, rotations and mistaken genesis files, and what held |
 | [trial-of-joining.md](trial-of-joining.md) | What a tester found in the page log and in joins under power cuts, and how long an aged tree takes to open |

@@ -16,7 +16,7 @@ The guess was that a refusal is undone only by the next poll. It was wrong: the 
 2. **Parents were judged only on blocks that were completed or abandoned.** With the first fix alone their windows never grew, and the node was 2 s late once the 10 s were over.
 3. **A peer at the tip does not say that it has filled a hole in its status.** With 100 ms blocks, two restarts in twenty still took 5 s. Such a hole is now taken to be filled.
 
-[The results](../results/promises.md#from-a-restart-to-live) have the real times. `sybil-restart --nodes 250`, where nine nodes in ten are hostile, takes 12.5 and 9.2 s against its 30.
+[Another page](checking-every-promise.md#earlier-times-from-a-restart-to-live) has the real times. `sybil-restart --nodes 250`, where nine nodes in ten are hostile, takes 12.5 and 9.2 s against its 30.
 
 ## One honest peer on a narrow path
 
