@@ -7,6 +7,12 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 <!-- generated from journal/bugs by go generate -->
 
+**These lose data, or give a wrong answer.**
+
+| | What is left, and how to avoid it | State | Promise |
+|---|---|---|---|
+| [B4441](bugs/B4441-revocation-without-a-certificate.md) | If a thief of the sequencer's key builds on blocks that the signers had unwound, and they then restart, a forced revocation that has no certificate keeps those blocks and loses the ones that had replaced them. Follow [the runbook](../docs/keys.md#revoke-a-stolen-key), whose record has one. | open | P90 |
+
 **These stop the chain or finality.**
 
 | | What is left, and how to avoid it | State | Promise |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // wantThiefLeft fails if a signer settles a stolen block for the watcher, or a block of its own on top of that.
@@ -118,6 +119,24 @@ func TestRestartedSignersSettleNoUnwoundBlockThatAThiefHasBroughtBack(t *testing
 		g.check(m.Adopt(g.Context(), stolen.Ref()))
 		g.check(m.Settle(g.Context(), unwound.Ref()))
 		g.check(m.Settle(g.Context(), m.seal(1).Ref()))
+	})
+}
+
+func TestARevocationWithoutACertificateSettlesNoUnwoundBlock(t *testing.T) {
+	testmark.KnownBug(t, "B4441")
+	withRules(t, func(g *fakeGroup, m *fakeMember) {
+		fork, unwound := m.seal(1), m.seal(2)
+		g.wantNodesAt(unwound)
+		g.check(m.Unwind(fork))
+		g.wantNodesAt(m.seal(1))
+		stolen := g.spreadChildOf(unwound).Header
+		g.check(g.tryAgain(m))
+		if m.SubmitRules(g.Context(), recordFor(1, stolen.Height, nextKey), true) != nil {
+			return // a refusal loses nothing
+		}
+		if m.seal(1); m.Settle(g.Context(), unwound.Ref()) == nil {
+			g.Fatalf("it has settled block %s, which it had unwound", unwound.Ref())
+		}
 	})
 }
 

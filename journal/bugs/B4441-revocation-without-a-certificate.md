@@ -1,6 +1,8 @@
 # B4441. A revocation without a certificate keeps the branch that the thief chose
 
-**A limit.** Signers that have carried on from a thief's block go back to its parent when a forced record voids it. If they had unwound that parent, they now settle it, and lose the blocks that had replaced it. Certify the block that they vouch for, as [the runbook](../../docs/keys.md#revoke-a-stolen-key) says.
+**Open.** If a thief of the sequencer's key builds on blocks that the signers had unwound, and they then restart, a forced revocation that has no certificate keeps those blocks and loses the ones that had replaced them. Follow [the runbook](../../docs/keys.md#revoke-a-stolen-key), whose record has one.
+
+Kind: data. Promise: P90.
 
 ## How it showed
 
@@ -13,4 +15,9 @@ Once the thief's block is void, the chain has no block that the journal lacks, s
 
 ## Why it stays
 
-P90 lets a forced record replace confirmed blocks. Nor can the signers simply go back to where they were before the move: after a restore, the void block's ancestors may be confirmed blocks that they have lost.
+P90 lets a forced record replace confirmed blocks, but here the thief chooses which, and the operator is not told. The signers cannot simply go back to where they were before the move: after a restore, the void block's ancestors may be confirmed blocks that they have lost.
+The journal does not record which blocks an `Unwind` left, only that it moved. Refusing all that it may have left would stop finality after any two ordinary unwinds.
+
+## Test
+
+`sequencer.TestARevocationWithoutACertificateSettlesNoUnwoundBlock`.

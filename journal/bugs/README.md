@@ -856,6 +856,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4400](B4400-thief-revived-unwound-blocks.md) | A thief brought back blocks that an Unwind had left, and restarted signers settled them | fixed |
 | [B4401](B4401-revocation-needed-a-hidden-hash.md) | A revocation needed a hash that no command gave | fixed |
 | [B4440](B4440-devnets-of-one-millisecond.md) | Tests that started two devnets in one millisecond failed | fixed |
-| [B4441](B4441-revocation-without-a-certificate.md) | A revocation without a certificate keeps the branch that the thief chose | a limit |
+| [B4441](B4441-revocation-without-a-certificate.md) | A revocation without a certificate keeps the branch that the thief chose | open |
 
 <!-- end of generated text -->
