@@ -43,12 +43,26 @@ Only smaller reads would help, which is [a new format](keeping-the-disk-busy.md#
 ## Longer absences, and snapshots
 
 **Twelve hours** were run at a hundredth: `scale make --keys 23437500`, roots for blocks of 131,072 bytes, and `scale join --returning --blocks 4320 --lag 180`, with the server's upload held to 125 MB/s.
-The node was at the tip after 15.5, 18.2 and 17.8 s, having read 7.4 GB and written 4.8. That is the whole state written once, as a spill does, and far fewer bytes than a read for each write would take.
+The node was at the tip after 15.5, 18.2 and 17.8 s, having read 7.4 GB and written 4.8. That is the whole state written once, as a spill does, and half the bytes that a read for each write would take. The release took 44.1 s and read 17 GB, in one run.
 A hundred times those bytes take 29 minutes at 700 MB a second. But the node had 700 MB, where its share would be 160, and nobody has run a spill of 300 GB.
 
 **Scaled time** had the corrected cap of `21100kB`. Joins took 71.8, 71.3 and 71.9 s, and returns 90.5, 89.1 and 90.6. The release, at `19MB`, which it counts without headers, took 63.3 and 191.3. So its join was the quicker, by 8 s, in one run; that was not traced.
 
 **A snapshot** cost its taker 5.8, 6.6 and 6.4 s a GB, so two runs miss the limit of 6. [No line of that is large](returning-without-waits.md#the-cpu-of-taking-a-snapshot).
+
+## A restart with a large tree
+
+`bench/full-tree.sh`, at `63c3664a` on the quiet machine. The model had 36 million keys, 41 GB of files and a tree of 5.4 GB, in a cgroup of 16.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Opened, having read 9.2 GB, s | 10.9 | 10.4 | 10.6 |
+| At the tip, s | 27.8 | 25.5 | 25.2 |
+| Before the kill: last byte to answerable, median and p99, ms | 58, 88 | 57, 69 | 57, 104 |
+| Before the kill: CPU a block, ms | 190 | 182 | 187 |
+
+The node lost ground for 5 s after opening, and then gained 9 to 16 blocks a second. A true tree grows to about 10 GB. That would open in 20 s and be 250 blocks behind at 25, so at 9 a second **it would miss the limit of 45 s by about 10**.
+The model's reads are also a third of their true size. And a block took half as much CPU again as on the state of 6 GB, which may be the deeper tree's or the model's. That was not traced.
 
 ## Joining 300 GB, by arithmetic
 
@@ -85,8 +99,24 @@ A node joined a chain of 3 GB at the peak, from one real peer on the same cores 
 | The join, s; the server's CPU a GB, s | 12; 5.6 | 38; 20 | 56; 27 |
 
 The lag of 2 s came in the 30 s after the join, on a sound disk. The slow joins came while the machine's load was over 200, and finality stood still, so the server had ever more blocks to undo for each chunk. Neither was traced.
+The release, in one run, joined in 66 s. After it met the damage it applied no block for the remaining 26 s, and refused 25,968 queries of 29,969.
 
 ## Ten minutes of the peak
+
+These are of `63c3664a` on the *quiet machine*, another of 32 cores with nothing else on it. The last column ran for 317 s, between the second and the third. No query was refused, and no node logged a warning.
+
+| Queries a second | 5,000 | 5,000 | 5,000 | 20,000 |
+|---|---|---|---|---|
+| Tip lag: p50, p99, worst, ms | 148, 252, 415 | 137, 153, 172 | 134, 152, 169 | 160, 182, 209 |
+| Last byte to answerable, the same | 61, 134, 302 | 50, 66, 85 | 49, 67, 80 | 58, 77, 96 |
+| A query at p99: in all; in the node, ms | 7.8; 6.4 | 5.4; 5.3 | 5.2; 5.0 | 12.9; 9.6 |
+| CPU a block without queries, ms; a query, µs | 122; 245 | 141; 181 | 139; 167 | 137; 132 |
+| Written a block; resident at most, MB | 8.6; 909 | 8.6; 916 | 8.6; 939 | 8.6; 868 |
+| `fio`: reads a second | 140,000 | 111,000 | 109,000 | 108,000 |
+| The cores' wait for the host's, s | 1,060 | 58 | 5 | 95 |
+
+A block's 3,800 reads take 45 to 55 ms at the rates above, so the limit of 45 is below this disk's bound, and a query waits behind them. CPU and writing are [the layout's](patched-pages.md#what-stands-in-the-way).
+A query's CPU is the rise in the whole node's, so it includes what blocks lose by sharing the cores. It is higher than the release's 140 µs, and was not profiled. The release's ten minutes were one earlier run, which ended not live.
 
 On the shared machine the neighbours and the sequencer, which are one process, had too little CPU to keep the pace. So tip lag says nothing in these two runs.
 

@@ -195,8 +195,8 @@ The rest of this page lists limits and missed goals of speed. A model read each 
 
 ## The state
 
-- A cold node holds the peak, but [misses its goals](../results/one-node.md#a-cold-state) for time, CPU and writing ([why](keeping-the-disk-busy.md)). The ten minutes have not been run with the benchmark's mended caller.
-- A restart at 300 GB, after long at the peak, [probably misses its limit](trial-of-joining.md#a-restart-after-long-at-the-peak). One amid a replay loses up to a sixth of the state in work.
+- A cold node holds the peak, but [misses its goals](../results/one-node.md#a-cold-state) for time, CPU and writing ([why](keeping-the-disk-busy.md)).
+- A restart at 300 GB, after long at the peak, [probably misses its limit](every-row-of-one-node.md#a-restart-with-a-large-tree). One amid a replay loses up to a sixth of the state in work.
 - A block waits for two fsyncs, and [one cannot keep the promises](head-record.md#fewer-waits). Outside the state it takes [many times the CPU that it must](one-reader.md#the-budget), in hundreds of small wake-ups.
 - The default memory budget has [not been tried](default-memory.md#sharing-a-machine) under cgroups of version 2, or with a state that is large enough to raise it.
 - A node with all its blocks reads every one of them to build a lost bucket, though a peer could have supplied it at once.
