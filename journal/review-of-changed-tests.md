@@ -204,3 +204,6 @@ One older way to fail by chance turned up: [B4440](bugs/B4440-devnets-of-one-mil
 
 In 150 random orders of sealing, unwinding, theft, restarting and settling, on a fake clock, neither a group nor a lone signer settled or vouched for a block off its own chain. They had no rules records or restored disks.
 A forced record without a certificate can still revive unwound blocks: [B4441](bugs/B4441-revocation-without-a-certificate.md). Beyond their tests, the fixes of B4220, B4240, B4241 and B4320 were only read, and nothing was found.
+
+Two later changes were read by the lead developer, also a model, who wrote neither. [B4242](bugs/B4242-a-new-row-broke-the-second-client.md) only fills in the fields of one more message, under the same assertions.
+The storm's judge now knows of a moved chain. Without `--height` its three changed conditions give the same results as before.
