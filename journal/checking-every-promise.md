@@ -34,7 +34,13 @@ Other programs took most of its cores for eight minutes. Their idle priority did
 So the long storms signed only 350 to 660 blocks each, and the one with small logs had no skip. A further one on calmer cores had 5, and 10,133 right answers (seed 74040).
 
 The results list four alarms. In the group's, both members logged that leaders were lost as soon as they were elected. In the EVM storm's record, each of the 170 missing transactions follows a refused one of its sender, and the other 11,735 accepted ones are in blocks.
-Only `narrow.py site` failed on calmer cores too. Its shared link stayed nearly full, at 4.1 to 5.3 of 5.5 Mbit/s. With seed 7301 at `7f347c3c` no node had been over 1.9 s behind. There was no time to learn whether the seed or the code differs.
+Only `narrow.py site` failed on calmer cores too. Its shared link stayed nearly full, at 4.1 to 5.3 of 5.5 Mbit/s. With seed 7301 at `7f347c3c` no node had been over 1.9 s behind. Four more runs, side by side on seven idle cores each, show that the release breaks P42 there too. So it is counted under [B39](bugs/B39-sites.md), and not as a regression.
+
+| Nodes over 5 s behind in the last third; the worst | Seed 74020 | 7301 |
+|---|---|---|
+| `2b9624e6` | 1; 5.1 s | 0; 2.9 s |
+| `28fb20fa` | 2; 5.9 s | 2; 7.3 s |
+| Until the last node was first at the tip: `2b9624e6`; `28fb20fa` | 65; 41 s | 37; 57 s |
 
 For promises that no job holds, it ran the tests of keys in `e2e`, `node`, `client` and `internal/core`; those of moving, balancers, IPv6 and the dashboard in `e2e`; five of `e2e/releases`; and those of `engineapi`, the crawler, `segment`, `seal`, `proof`, the RPC and the lab's reports, without most of the marked ones.
 They passed, and so did `.ci/browser`. A run of many more was stopped for want of cores. Two scripts failed:

@@ -73,7 +73,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 Those that could have lost data or answered wrongly [have been tried](fates.md#sightings-that-were-settled-later). By reading, the rest cost only time or memory.
 
 - Among 1,000 real nodes, one whose machine lost half of its CPU [still refused queries](proof-on-many-machines.md#1000-nodes) 12 s after its last block data. That is allowed if its own processor was the cause, which is likely and not shown.
-- `narrow.py site --seed 74020` had 8 of 16 real nodes behind one link up to 10 s late, two minutes after an outage, with processors to spare. [An earlier commit and seed passed](checking-every-promise.md#the-last-run). It may be B39, and has no test of its own.
 - One start of a node after a power cut [hung for 40 s](trial-of-sending-ahead.md), in about 400. No log was kept.
 - On seed 81, `fast-day` often misses its limit of 700 ms just after the failover. Two draws gave 747 and 772 ms, and with B3760's fix 672 and 786. So that bug is not the cause, which has not been traced.
 - Some alarms of [the last checks of every promise](last-check.md) were put down to load or to the rig only by inference.

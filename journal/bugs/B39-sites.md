@@ -4,6 +4,8 @@
 
 Kind: behind. Promise: 5: P42.
 
+On real processes, a few of 16 nodes behind a link of 5.5 copies are [still 5 to 10 s behind at times](../checking-every-promise.md#the-last-run), two minutes after an outage.
+
 A hundred nodes that start together behind a link of 9 Mbit/s need up to two minutes to reach the tip, and a small site falls behind now and then. Allow each node 200 kbit/s of the link, beside five copies of the chain.
 With large blocks, even a small site [may not be live 100 s after a cold start](#attempts-at-96fdad9a).
 [The budget for upkeep](../upkeep.md) has the latest figures. The rest of this page is from before [the modes were deleted](../one-relay.md).
