@@ -120,6 +120,10 @@ func TestWalletsGetTheLastHeadThoughGethHasStoppedBeforeTheNode(t *testing.T) {
 	wallet := p.wallet()
 	p.advance(2)
 	p.awaitHead(wallet)
+	// The step that follows a reorg ends with one more fork choice, and reads are rightly refused if that gets no answer.
+	// A further block comes in a later step, which makes none after the one that the wallet sees.
+	p.advance(1)
+	p.awaitHead(wallet)
 	p.await("readiness", p.follower.Ready)
 	p.mu.Lock()
 	p.log.Reset()

@@ -853,6 +853,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4320](B4320-kill-during-an-early-download.md) | A kill during an early download cost a node its head | fixed |
 | [B4340](B4340-tests-need-a-shell-and-git.md) | `go test ./...` failed on a machine that has only Go | fixed |
 | [B4380](B4380-probes-waited-for-the-list-of-headers.md) | On links shaped from outside, the lab counted its own polling as a node's lag | fixed |
+| [B4381](B4381-test-stopped-geth-amid-a-fork-choice.md) | A test stopped geth amid a fork choice, and then expected reads | fixed |
 | [B4400](B4400-thief-revived-unwound-blocks.md) | A thief brought back blocks that an Unwind had left, and restarted signers settled them | fixed |
 | [B4401](B4401-revocation-needed-a-hidden-hash.md) | A revocation needed a hash that no command gave | fixed |
 | [B4440](B4440-devnets-of-one-millisecond.md) | Tests that started two devnets in one millisecond failed | fixed |
