@@ -16,6 +16,7 @@ A choice that gets no answer may yet be carried out, so the follower refuses rea
 ## Fix
 
 A further block comes in a later step, so the first has ended. The faults and the assertions are unchanged.
+A second reader, a model, found the test as strict, and that [the guide](../../docs/execution-clients.md) did not state this refusal. It now does.
 
 ## Test
 
