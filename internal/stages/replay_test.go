@@ -292,3 +292,28 @@ func TestBlocksThatAreWorthASpillAreGatheredWhileTheyComeButNoLongerThanItTakes(
 		}
 	}
 }
+
+// The job of a reorg ends on a branch that a certificate has ruled out meanwhile. So the state goes back to the fork, and
+// applies the head's blocks again in spilled windows. None of those is a height that the head has not passed.
+func TestARestartKeepsAHeadThatTheStateIsCatchingUpWith(t *testing.T) {
+	w, n, head := following(t, 60)
+	n.certify(head.at(5))
+	n.plan = statedb.Plan{SpillBytes: 1 << 30, SpillBlocks: 10}
+	n.stuck[machine.Apply] = true
+	n.push(w.grow(head.at(5), 1, heavier(100)))
+	n.certify(head)
+	n.stuck[machine.Apply] = false
+	for len(n.spills) == 0 || n.Status().Finalized.Height <= 5 {
+		if !n.step() {
+			t.Fatalf("the state is not replayed: %+v", n.Status())
+		}
+	}
+	n.stuck[machine.Apply] = true
+	n.pass(time.Second)
+	if at := n.state.Durable().Height; at <= 5 || at >= 40 {
+		t.Fatal("the state is durable at", at)
+	}
+	n.wantHead(head)
+	n.cutPower()
+	n.wantHead(head)
+}

@@ -24,7 +24,8 @@ func (a *Applier) ceilingAllows(at *node) bool {
 		height := uint64(0)
 		// A start that has yet to regain its former head does not know how high that was.
 		regained := a.head.Recovered() || a.window.Resuming()
-		if regained && a.window.Plan().SpillBytes > 0 && at.Notes.Final() && a.state.Durable() == at.Ref() {
+		// The state is below the head after a reorg that was ruled out while its job ran.
+		if regained && at.Height >= a.head.Height() && a.window.Plan().SpillBytes > 0 && at.Notes.Final() && a.state.Durable() == at.Ref() {
 			height = at.Height
 		}
 		if height != c.height {
