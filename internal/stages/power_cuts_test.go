@@ -514,6 +514,29 @@ func TestAReorgDuringRecoveryDoesNotEndItBelowTheFormerHead(t *testing.T) {
 	}
 }
 
+func TestAStartEndsThoughACertificateComesDuringEveryCommit(t *testing.T) {
+	_, n, head := following(t, 60)
+	n.fs = n.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	if err := n.open(); err != nil {
+		t.Fatal(err)
+	}
+	n.stuck[machine.Save] = true
+	for height := uint64(1); !n.recovered(); height++ {
+		if height == 20 {
+			t.Fatal("the start waits for finality that has come since")
+		}
+		n.OfferCertificate(head.at(height).certificate())
+		n.pass(100 * time.Millisecond)
+		if saves := n.queues[machine.Save]; len(saves) > 0 && height > 1 {
+			n.queues[machine.Save] = saves[1:]
+			n.OfferCertificate(head.at(height + 1).certificate())
+			saves[0].run()
+			saves[0].done()
+		}
+	}
+	n.wantHead(head)
+}
+
 func TestRecoveryRegainsTheFormerHeadIfTheSavedTipIsInvalid(t *testing.T) {
 	w, n, head := following(t, 40)
 	invalid := w.grow(head.at(20), 1, heavier(100), wrongRoot)

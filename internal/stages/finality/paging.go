@@ -33,10 +33,11 @@ type pager struct {
 	*basis
 	*runList
 	*halts
-	leaving []*stage.Node // final, and too far from the head to stay in memory
-	evicted Extent
-	loading bool
-	lost    *storage.LostHeaders // one stretch at a time
+	savedTop uint64        // the highest block that the disk had as final at the start
+	leaving  []*stage.Node // final, and too far from the head to stay in memory
+	evicted  Extent
+	loading  bool
+	lost     *storage.LostHeaders // one stretch at a time
 }
 
 // Evicted is the blocks whose headers have left memory since the start, and not come back.
@@ -64,8 +65,9 @@ func (p *pager) Evict() {
 // Load brings final headers back into memory as the head nears them.
 func (p *pager) Load() {
 	run, best := p.saver.FinalRun(), p.tree.Best()
-	if !p.head.Recovered() && p.runs[0].Last > run.Last {
-		p.saver.Barrier() // the former head may be in a run that has only now been joined
+	// The former head may be in a saved run that has only now been joined. The start does not wait for finality that has come since, which may never pause.
+	if !p.head.Recovered() && run.Last < min(p.runs[0].Last, p.savedTop) {
+		p.saver.Barrier()
 	}
 	first := best.Height + 1
 	last := min(run.Last, best.Height+p.window.PageHeaders())

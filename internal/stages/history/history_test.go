@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages/history"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/storage"
@@ -39,6 +40,23 @@ func (s *badSector) Diff(block chain.Ref) (*chain.Diff, error) {
 		return nil, blockstore.ErrDamaged
 	}
 	return s.Store.Diff(block)
+}
+
+func TestTheScrubGoesOnInANodeThatIsAlwaysSaving(t *testing.T) {
+	disk, blocks := &badSector{}, stagetest.Grow(stagetest.Genesis, 10)
+	p := stagetest.New(t, stagetest.Config{History: history.Config{ScrubBytesPerSecond: 1 << 20}, Store: func(s storage.Store) storage.Store {
+		disk.Store = s
+		return disk
+	}})
+	p.Apply(blocks...)
+	p.Finalize(blocks[7])
+	disk.height, p.Stuck[machine.Save] = 4, true
+	p.Saver.Commit(p.Saver.Durable(), func() {})
+	for range 30 {
+		p.Scrubber.Step()
+		p.Pass(time.Second)
+	}
+	wantPromised(t, p, blockstore.Spans{{First: 1, Last: 3}, {First: 5, Last: 10}})
 }
 
 func TestTheScrubFindsADamagedBlockWhichIsNotPromisedUntilItIsRepaired(t *testing.T) {

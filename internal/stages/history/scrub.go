@@ -11,6 +11,8 @@ const (
 	scrubHeights = 32
 	// scrubInterval is the least time between steps.
 	scrubInterval = time.Second
+	// scrubPatience is how long a step waits for a moment with no other work. A node on a slow disk may never have one.
+	scrubPatience = 4 * time.Second
 )
 
 // Scrubber reads the saved blocks over and over, newest first, so that damage is
@@ -22,16 +24,23 @@ type Scrubber struct {
 	bytesPerSecond int
 
 	position uint64
-	resting  bool // a step is under way, or the wait after one
+	resting  bool      // a step is under way, or the wait after one
+	latest   time.Time // at which the next step begins, whatever else is going on; zero until it is due
 	bytes    uint64
 }
 
-// Step takes the next step, at a moment when no block is being saved or applied.
+// Step takes the next step, if possible at a moment when no block is being saved or applied.
 func (s *Scrubber) Step() {
-	if s.bytesPerSecond == 0 || s.resting || !s.history.caughtUp() || s.loop.StateBusy() || s.saver.Committing() || s.saver.Due() {
+	if s.bytesPerSecond == 0 || s.resting || !s.history.caughtUp() {
 		return
 	}
-	s.resting = true
+	if s.latest.IsZero() {
+		s.latest = s.loop.Now().Add(scrubPatience)
+	}
+	if busy := s.loop.StateBusy() || s.saver.Committing() || s.saver.Due(); busy && s.loop.Now().Before(s.latest) {
+		return
+	}
+	s.resting, s.latest = true, time.Time{}
 	last := s.next()
 	if last == 0 {
 		s.position = 0
