@@ -126,7 +126,7 @@ func (rules *Rules) SignedBy(r *Record) (count int) {
 	id := r.ID()
 	for _, key := range rules.Keys {
 		i := slices.IndexFunc(r.Signatures, func(s Signature) bool { return bytes.Equal(s.PublicKey, key) })
-		if i >= 0 && ed25519.Verify(ed25519.PublicKey(key), id.Hash[:], r.Signatures[i].Signature) {
+		if i >= 0 && verify(key, id.Hash, r.Signatures[i].Signature) {
 			count++
 		}
 	}

@@ -94,7 +94,7 @@ func (c *genesisCommand) Run(ctx context.Context, out io.Writer) (err error) {
 		}
 		genesis.Rules.Keys = append(genesis.Rules.Keys, key)
 	}
-	if err := genesis.Validate(); err != nil {
+	if err := cmp.Or(genesis.Validate(), genesis.CheckNewKeys(nil)); err != nil {
 		return err
 	}
 	return printJSON(out, &genesis)
