@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -204,8 +203,7 @@ func (n *Node) openStateFile(ctx context.Context, checkpoint chain.Ref) (*seed, 
 		}
 		return nil, nil
 	}
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: forward.DialerWithin(cfg.AllowNet).DialContext, DisableKeepAlives: true}
-	file, err := statefile.Open(ctx, cfg.Snapshot, &http.Client{Transport: transport})
+	file, err := statefile.Open(ctx, cfg.Snapshot, forward.ClientWithin(cfg.AllowNet))
 	if err != nil && cfg.seedIsFile() {
 		return nil, configError{err} // another start would find the same
 	} else if err != nil {

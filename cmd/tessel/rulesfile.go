@@ -7,11 +7,13 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"os"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/ops/forward"
 	"github.com/tessel-network/tessel/internal/storage/statefile"
 	"github.com/tessel-network/tessel/internal/util/redact"
 	"github.com/tessel-network/tessel/node"
@@ -25,13 +27,13 @@ const (
 	rulesInterval = time.Minute
 )
 
-// readRecord reads a rules record from a file or an HTTP URL. It checks no signature.
-func readRecord(ctx context.Context, location string) (*chain.Record, error) {
+// readRecord reads a rules record from a file or an HTTP URL. It checks no signature. If it is given ranges, it connects to no other address.
+func readRecord(ctx context.Context, location string, within ...netip.Prefix) (*chain.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
 	defer cancel()
 	name, open := location, func() (io.ReadCloser, error) { return os.Open(location) }
 	if statefile.IsURL(location) {
-		name, open = redact.URL(location), func() (io.ReadCloser, error) { return download(ctx, location) }
+		name, open = redact.URL(location), func() (io.ReadCloser, error) { return download(ctx, forward.ClientWithin(within), location) }
 	}
 	in, err := open()
 	if err != nil {
@@ -53,12 +55,12 @@ func readRecord(ctx context.Context, location string) (*chain.Record, error) {
 }
 
 // download leaves the URL, which may hold a password, out of its errors.
-func download(ctx context.Context, location string) (io.ReadCloser, error) {
+func download(ctx context.Context, client *http.Client, location string) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
 	if err != nil {
 		return nil, errors.New("it is not a valid URL")
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := client.Do(request)
 	if wrapped, ok := errors.AsType[*url.Error](err); ok {
 		return nil, wrapped.Err
 	}
@@ -81,14 +83,14 @@ func under(g *chain.Genesis, r *chain.Record) (*chain.Genesis, error) {
 }
 
 // followRules gives a node each better record that appears at a location, until ctx ends.
-func followRules(ctx context.Context, location string, n *node.Node, log *slog.Logger) {
+func followRules(ctx context.Context, location string, within []netip.Prefix, n *node.Node, log *slog.Logger) {
 	for ticks := time.Tick(rulesInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		r, err := readRecord(ctx, location)
+		r, err := readRecord(ctx, location, within...)
 		if held, _ := n.Rules(ctx); err == nil && r.ID().Beats(held.ID()) {
 			err = n.SubmitRules(ctx, r, true) // as from a peer
 		}

@@ -62,6 +62,11 @@ func DialerWithin(allow []netip.Prefix) *net.Dialer {
 	}}
 }
 
+// ClientWithin is for single downloads. It dials as DialerWithin does, also after a redirect.
+func ClientWithin(allow []netip.Prefix) *http.Client {
+	return &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: DialerWithin(allow).DialContext, DisableKeepAlives: true}}
+}
+
 func newClient(dialer *namedial.Dialer) *http.Client {
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
