@@ -67,6 +67,12 @@ func (id RecordID) Beats(other RecordID) bool {
 	return bytes.Compare(id.Hash[:], other.Hash[:]) < 0
 }
 
+// Outlasts is Beats for a record of other rules keys. The numbers go on across a change of those keys, so that no older genesis file
+// undoes a record. They may begin again only once half are gone, since a thief of the rules keys could use them all up.
+func (id RecordID) Outlasts(other RecordID) bool {
+	return id.Beats(other) && id.Number <= MaxRecordNumber/2
+}
+
 func (id RecordID) String() string { return Ref{id.Number, id.Hash}.String() }
 
 // ID names the record, which may be nil.

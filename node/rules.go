@@ -1,13 +1,14 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/vet"
 )
 
 // genesis is the chain's, under the rules record in force.
@@ -22,8 +23,8 @@ func (n *Node) genesis() *chain.Genesis {
 func (n *Node) Rules(context.Context) (*chain.Record, error) { return n.genesis().Record(), nil }
 
 // SubmitRules publishes a rules record, and returns once it is saved and in force. The record that the node has
-// already succeeds. Without force it refuses one that voids a block of the head's chain, and a new finality key whose
-// certificate is below the highest or off that chain. After api.ErrRejected nothing has changed. After api.ErrOutcomeUnknown
+// already succeeds. Without force the node must be live at the tip, and refuses the mistakes that the signers do, such as a
+// record that voids a block or has a wrong certificate. After api.ErrRejected nothing has changed. After api.ErrOutcomeUnknown
 // the record may have been published. A record cannot be taken back, only outnumbered.
 func (n *Node) SubmitRules(ctx context.Context, r *chain.Record, force bool) error {
 	for taken := false; !taken; {
@@ -38,29 +39,26 @@ func (n *Node) SubmitRules(ctx context.Context, r *chain.Record, force bool) err
 			return fmt.Errorf("%w: %w", unpublished(api.ErrRejected), err)
 		}
 		var refusal error
-		take := func() { // in a turn
+		take := func(offChain error) { // in a turn
 			if !force {
-				refusal = checkVoidsNothing(latest, next, n.core.Stages.Head())
+				refusal = vet.Record(latest, next, n.knownOfChain(offChain), false)
 			}
 			if taken = refusal == nil && latest == n.core.Latest(); taken {
 				n.core.TakeRules(next)
 			}
 		}
-		rekeys := !latest.CurrentFinalityKey().Equal(next.CurrentFinalityKey())
-		switch c := r.FinalityCertificate(); {
-		case !force && rekeys && c == nil:
-			err = api.ErrRejected.With("rules record %d goes back to the founding finality key, and has no certificate of it; attach one, or use force", r.Number)
-		case !force && rekeys:
-			err = n.ifSucceedsHighest(ctx, c.Block, take)
-		case !force && c != nil && !bytes.Equal(r.Certificate, latest.NextRecord().Certificate): // it would be public
-			err = n.ifCertifiable(ctx, c.Block, chain.Ref{}, take)
-		default:
-			err = n.call(func() error { take(); return nil })
+		if c := vet.NewCertificate(latest, next); c != nil && !force {
+			err = n.ifCertifiable(ctx, c.Block, chain.Ref{}, func() { take(nil) })
+			if offChain := err; errors.Is(offChain, api.ErrRejected) {
+				err = n.call(func() error { take(offChain); return nil })
+			}
+		} else {
+			err = n.call(func() error { take(nil); return nil })
 		}
-		if rejected, ok := errors.AsType[*api.Error](errors.Join(err, refusal)); ok {
-			return unpublished(rejected)
-		} else if err != nil {
+		if err != nil {
 			return err
+		} else if refusal != nil {
+			return unpublished(api.ErrRejected.With("not taking rules record %d: %v; anybody may still publish it, so any other must have a higher number", r.Number, refusal))
 		}
 	}
 	err := n.until(ctx, func() (bool, error) { return n.core.Stages.HasTaken(r.ID()), nil })
@@ -70,24 +68,19 @@ func (n *Node) SubmitRules(ctx context.Context, r *chain.Record, force bool) err
 	return nil
 }
 
-func checkVoidsNothing(current, next *chain.Genesis, head *chain.Header) error {
-	if from, changes := current.FirstChange(next); changes && from <= head.Height {
-		return api.ErrRejected.With("rules record %d changes the key from height %d, and the head is at %d; sign record %d with a later height, or use force to void those blocks",
-			next.Record().Number, from, head.Height, next.Record().Number+1)
+// knownOfChain is what the node judges a record by. It is called within a turn.
+func (n *Node) knownOfChain(offChain error) vet.Known {
+	s := n.core.Stages.Status()
+	known := vet.Known{
+		Confirmed: max(s.Head.Height, s.Heaviest.Height, s.TopFinal.Height), Final: s.Finalized.Height,
+		Retired: n.core.Stages.RetiredFinalityKeys(), OffChain: offChain,
 	}
-	return nil
-}
-
-// ifSucceedsHighest is ifCertifiable for the first certificate of a new finality key.
-func (n *Node) ifSucceedsHighest(ctx context.Context, block chain.Ref, then func()) error {
-	var tooLow error
-	err := n.ifCertifiable(ctx, block, chain.Ref{}, func() {
-		if highest := n.core.Stages.Certificate(); highest != nil && highest.Block.Height > block.Height {
-			tooLow = api.ErrRejected.With("the record's certificate is for block %s, and block %s is certified already; "+
-				"attach a later one, or use force to leave a wrong certificate", block, highest.Block)
-		} else {
-			then()
-		}
-	})
-	return errors.Join(err, tooLow)
+	if c := n.core.Stages.Certificate(); c != nil {
+		known.Certified = c.Block.Height
+	}
+	// Old finality is no sign of a node that is behind, and a record may be its cure.
+	if why := s.Unready(); why != "" && (s.Mode != stages.Live || s.Staleness != stages.OldFinality) {
+		known.Doubt = fmt.Errorf("the node may not know how far the chain has come, as it is %s; give it to the signers, or to a node that is ready", why)
+	}
+	return known
 }

@@ -55,7 +55,7 @@ func grow(t *testing.T, key ed25519.PrivateKey, word string, count int, nodes ..
 	for last = nodes[0].head(); count > 0; count-- {
 		value := fmt.Append(nil, word, last.Height+1)
 		diff := chain.NewDiff([]chain.Write{{Key: []byte("k"), Value: value}})
-		b, err := seal.Sequencer{Key: key}.Seal(seal.Draft{Parent: last, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.LeafHash(proof.PathOf([]byte("k")), value)})
+		b, err := seal.Sequencer{Key: key}.Seal(seal.Draft{Parent: last, Body: chain.NewBody(nil, diff), Diff: diff, StateRoot: proof.LeafHash(proof.PathOf([]byte("k")), value), Challenge: nodes[0].Status().Challenge})
 		must(t, err)
 		must(t, nodes[0].SubmitBlock(t.Context(), b.Block))
 		last = b.Header
@@ -63,6 +63,16 @@ func grow(t *testing.T, key ed25519.PrivateKey, word string, count int, nodes ..
 	for _, n := range nodes {
 		awaitAnswer(t, n, fmt.Sprint(word, last.Height))
 	}
+	return last
+}
+
+// growUntilReady grows the chain until a block has proved to a node that it has caught up, without which it approves no record.
+func growUntilReady(t *testing.T, key ed25519.PrivateKey, word string, source, n *Node) (last *chain.Header) {
+	t.Helper()
+	await(t, "a proof", func() bool {
+		last = grow(t, key, word, 1, source, n)
+		return !n.Status().Stale
+	})
 	return last
 }
 
@@ -89,7 +99,7 @@ func TestARevocationTakesRunningNodesAndTheirSubscribersOffTheThiefsBranch(t *te
 	must(t, err)
 
 	r := rotationOf(source, fork.Height+1, heir.SequencerKey)
-	if err := source.SubmitRules(t.Context(), r, false); !errors.Is(err, api.ErrRejected) || !strings.Contains(err.Error(), "sign record 2") {
+	if err := source.SubmitRules(t.Context(), r, false); !errors.Is(err, api.ErrRejected) || !strings.Contains(err.Error(), "changes the key of block 4") {
 		t.Fatalf("without force: %v", err)
 	}
 	must(t, source.SubmitRules(t.Context(), r, true))
@@ -116,7 +126,7 @@ func TestARevocationTakesRunningNodesAndTheirSubscribersOffTheThiefsBranch(t *te
 
 func TestAFinalBlockThatARecordVoidsStaysAndGetsItsSignatureAgain(t *testing.T) {
 	source, late := run(t, ruledConfig(vfs.NewMem())), run(t, ruledConfig(vfs.NewMem()))
-	must(t, source.SubmitRules(t.Context(), rotationOf(source, 2, heir.SequencerKey), false))
+	must(t, source.SubmitRules(t.Context(), rotationOf(source, 2, heir.SequencerKey), true))
 	grow(t, keys.SequencerKey, "true", 1, source)
 	final := grow(t, heir.SequencerKey, "true", 2, source)
 	for height := range final.Height {
@@ -144,7 +154,7 @@ func TestANodeThatHasLostItsRecordAnswersNothingAndDropsNothing(t *testing.T) {
 		source := run(t, ruledConfig(vfs.NewMem()))
 		n := run(t, ruledConfig(fs, source))
 		grow(t, keys.SequencerKey, "true", 2, source, n)
-		must(t, source.SubmitRules(t.Context(), rotationOf(source, 3, heir.SequencerKey), false))
+		must(t, source.SubmitRules(t.Context(), rotationOf(source, 3, heir.SequencerKey), true))
 		head := grow(t, heir.SequencerKey, "heir", 2, source, n)
 		must(t, n.Close())
 
@@ -450,7 +460,7 @@ func TestAMovedChainRevokesItsKeyAndThenReplacesItsRulesKeys(t *testing.T) {
 	must(t, err)
 	cfg.Genesis = published
 	n = run(t, cfg)
-	head := grow(t, heir.SequencerKey, "heir", 1, source, n)
+	head := growUntilReady(t, heir.SequencerKey, "heir", source, n)
 	third := refchain.NewNetwork(3).SequencerKey
 	next := rotationOf(n, head.Height+1, third)
 	if err := n.SubmitRules(t.Context(), next, false); !errors.Is(err, api.ErrRejected) {

@@ -12,11 +12,9 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/vet"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
-
-// maxNumberStep keeps a slip of the hand from using up the numbers of rules records.
-const maxNumberStep = 1000
 
 // SubmitRules commits a rules record to the journal, and then publishes it through the node. The signers go by it at once.
 //
@@ -103,8 +101,10 @@ func (m *member) commitRules(ctx context.Context, r *chain.Record, force, public
 		return refused(err)
 	} else if !m.majorityHasRulesKeys() {
 		return refused(errors.New("no majority of the members is known to have this member's rules keys; give them all the same genesis file"))
-	} else if last := max(rules.Record.ID().Number, rules.Offered.Number, a.genesis.Record().ID().Number); !public && r.Number > last+maxNumberStep {
-		return refused(fmt.Errorf("its number is far above the last, which is %d; destroy every copy of it, or else submit it to a node", last))
+	} else if held := cmp.Or(a.Rules, &rules).Record.ID(); held.Outlasts(r.ID()) {
+		return refused(fmt.Errorf("the journal has record %s, of other rules keys, so this member's genesis file is out of date; restart it and its node with the chain's current file", held))
+	} else if err := vet.Number(r, lastNumber(rules, a.genesis)); err != nil && !public { // before it can count as offered
+		return refused(err)
 	}
 	status, err := m.cfg.Node.Status(ctx)
 	if err != nil {
@@ -221,47 +221,32 @@ func (m *member) knownFinal(status api.Status, next *chain.Genesis) uint64 {
 	return height
 }
 
-// checkMistakes refuses what no node can see to be wrong, and what a node would refuse without force. It settles the block of a new certificate.
+func lastNumber(rules journal.Rules, g *chain.Genesis) uint64 {
+	return max(rules.Record.ID().Number, rules.Offered.Number, g.Record().ID().Number)
+}
+
+// checkMistakes judges a record as a node does, once it has passed checkVoids. It settles the block of a new certificate.
 func (m *member) checkMistakes(ctx context.Context, status api.Status, d *journal.Decisions, next *chain.Genesis, force bool) error {
 	current, r := m.next.genesis, next.Record()
-	certified := r.FinalityCertificate()
-	switch from, changes := current.FirstChange(next); {
-	case changes && !force && m.inDoubt():
-		return errors.New("the signers do not know yet how far the chain has come; submit it again once they build")
-	case changes && certified != nil && from <= certified.Block.Height:
-		return fmt.Errorf("it changes the key of block %d, and its own certificate makes block %s final", from, certified.Block)
+	known := vet.Known{Certified: status.Certified.Height, Number: lastNumber(*d.Rules, current), Retired: d.Rules.Retired}
+	if m.inDoubt() {
+		known.Doubt = errors.New("the signers do not know yet how far the chain has come; submit it again once they build")
 	}
-	rekeys := !bytes.Equal(r.FinalityKey, current.CurrentFinalityKey())
-	if certified != nil && (rekeys || certified.Block.Height > highestFinal(status).Height) {
-		err := errNotBuilding
+	if c := vet.NewCertificate(current, next); c != nil {
+		known.OffChain = errNotBuilding
 		if tip := m.journal.State().Base; tip != nil {
-			err = commands{m}.checkSettleable(ctx, tip.Ref(), certified.Block, false)
+			known.OffChain = commands{m}.checkSettleable(ctx, tip.Ref(), c.Block, false)
 		}
-		switch {
-		case err == nil && certified.Block.Height > d.Settled.Height:
-			d.Settled = certified.Block
-		case force:
-		case err != nil:
-			return fmt.Errorf("its certificate is for block %s: %w; use force only to leave a wrong certificate", certified.Block, err)
-		case certified.Block.Height < status.Certified.Height:
-			return fmt.Errorf("its certificate is for block %s, and block %s is certified already; stop the watcher, and attach a later one", certified.Block, status.Certified)
+		if known.OffChain == nil && c.Block.Height > d.Settled.Height {
+			d.Settled = c.Block
 		}
 	}
-	reached := max(d.Settled.Height, status.Finalized.Height, current.FinalHeight)
-	if rekeys && certified != nil { // nodes take that certificate with the record
-		reached = max(reached, certified.Block.Height)
-	}
-	switch {
-	case r.Number <= d.Rules.Offered.Number && r.ID() != d.Rules.Offered:
+	known.Final = max(d.Settled.Height, status.Finalized.Height)
+	err := vet.Record(current, next, known, force)
+	if err == nil && r.Number <= d.Rules.Offered.Number && r.ID() != d.Rules.Offered {
 		return fmt.Errorf("the signers have refused record %s, which anybody may still publish", d.Rules.Offered)
-	case rekeys && slices.ContainsFunc(d.Rules.Retired, func(key chain.Bytes) bool { return bytes.Equal(key, r.FinalityKey) }):
-		return errors.New("its finality key has been used before, so that key's old certificates would count again")
-	case r.FinalHeight > reached:
-		return fmt.Errorf("its finalHeight is above %d, the highest that is settled or final", reached)
-	case r.FinalHeight < current.FinalHeight && !force:
-		return fmt.Errorf("its finalHeight is below the last, which is %d, so a retired key would count again", current.FinalHeight)
 	}
-	return nil
+	return err
 }
 
 // retiredBy adds the keys that one genesis has and the next lacks.

@@ -438,18 +438,56 @@ func TestARealGroupRotatesRevokesAndLeavesAWrongCertificate(t *testing.T) {
 	r.until("the peer to finalize", func() bool { return r.peer.Status().Finalized == later })
 }
 
+func (g *fakeGroup) fileOfOtherRulesKeys(r *chain.Record) *chain.Genesis {
+	file := refchain.NewNetwork(1).Genesis
+	refchain.AddRules(file, 2)
+	file, err := file.With(refchain.SignRecord(r, 2))
+	g.check(err)
+	return file
+}
+
+func TestSignersThatRestartWithAnOlderFileOfOtherRulesKeysKeepTheirRecord(t *testing.T) {
+	withRules(t, func(g *fakeGroup, m *fakeMember) {
+		m.seal(1)
+		revocation := recordFor(2, 2, nextKey)
+		g.check(m.SubmitRules(g.Context(), revocation, false))
+		older := g.fileOfOtherRulesKeys(recordFor(1, 0, nil))
+		for _, next := range g.members {
+			next.ruled().genesis.Store(older)
+			if next.cfg.Genesis = older; next.cfg.Group != nil {
+				next.restartUnder(older)
+			}
+		}
+		if m.cfg.Group == nil {
+			g.wantError(g.tryAgain(m), "out of date")
+			m.cfg.Genesis = ruledGenesis()
+			m.ruled().genesis.Store(ruledGenesis())
+			m.open()
+		} else if g.elect(m); m.leads() || m.journal.State().Rules.Record.ID() != revocation.ID() {
+			g.Error("they would sign with the revoked key, under record", m.journal.State().Rules.Record.ID())
+		}
+	})
+}
+
+// A node that joins with the first genesis file takes the certificate, since the key is new to it.
+func TestAWrongCertificateIsRefusedThoughTheFinalityKeyStays(t *testing.T) {
+	withRules(t, func(g *fakeGroup, m *fakeMember) {
+		early, final := m.seal(1), m.seal(2)
+		g.check(m.SubmitRules(g.Context(), recordFor(1, 0, nil, finalityKey(nextFinalityKey, final.Ref())), false))
+		g.wantNodesAt(final)
+		m.node.set(func() { m.node.final = final.Ref() })
+		g.wantRefusal(m, recordFor(2, 0, nil, finalityKey(nextFinalityKey, chain.Ref{Height: early.Height, Hash: final.Hash()})), false, "its certificate is for block")
+		g.check(m.SubmitRules(g.Context(), recordFor(3, 0, nil, finalityKey(nextFinalityKey, early.Ref())), false))
+	})
+}
+
 func TestSignersGoOverToOtherRulesKeysAsTheyRestartWithTheNewFile(t *testing.T) {
 	withRules(t, func(g *fakeGroup, m *fakeMember) {
 		m.seal(1)
 		first := recordFor(7, 3, nextKey)
 		g.check(m.SubmitRules(g.Context(), first, false))
 		m.seal(3)
-		file := refchain.NewNetwork(1).Genesis
-		refchain.AddRules(file, 2)
-		again := *first
-		again.Number, again.Signatures = 1, nil
-		file, err := file.With(refchain.SignRecord(&again, 2))
-		g.check(err)
+		file := g.fileOfOtherRulesKeys(first)
 		for _, next := range g.members {
 			next.ruled().genesis.Store(file)
 			next.restartUnder(file)

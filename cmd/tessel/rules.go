@@ -61,9 +61,7 @@ func (c *rulesNew) Run(ctx context.Context, from *cli.Sources, out io.Writer) er
 	if r.Number = cmp.Or(c.Number, r.Number); r.Number <= genesis.Record().ID().Number {
 		return cli.BadSettings(fmt.Errorf("--number must be above %d, that of the record in force", genesis.Record().Number))
 	}
-	if r.FinalHeight = cmp.Or(c.FinalHeight, r.FinalHeight); r.FinalHeight < genesis.FinalHeight {
-		return cli.BadSettings(fmt.Errorf("--final-height must be at least %d, which is final already", genesis.FinalHeight))
-	}
+	r.FinalHeight = cmp.Or(c.FinalHeight, r.FinalHeight)
 	for _, text := range c.Sequencer {
 		s, err := parseSequencer(text, 0)
 		if first := r.Sequencers[0].FromHeight; err == nil && s.FromHeight <= first {
@@ -81,7 +79,8 @@ func (c *rulesNew) Run(ctx context.Context, from *cli.Sources, out io.Writer) er
 			r.Certificate = nil
 		}
 	}
-	if err := r.Validate(); err != nil {
+	listed := chain.Genesis{Sequencers: r.Sequencers, FinalityKey: r.FinalityKey}
+	if err := cmp.Or(r.Validate(), listed.CheckNewKeys(genesis)); err != nil {
 		return cli.BadSettings(err)
 	}
 	return printJSON(out, r)
@@ -141,7 +140,7 @@ type rulesSubmit struct {
 	File string `arg:"" help:"The record's file."`
 	Dir  string `type:"path" placeholder:"DIR" help:"Give it to the signers, through the group directory of a member on this machine or a lone signer's journal. The default is to give it to a node."`
 	// Force is for a revocation or a wrong certificate, and off because a mistake would then void blocks. See journal/rules-record.md.
-	Force bool `help:"Also void blocks that have been confirmed, or replace a higher certificate."`
+	Force bool `help:"Also void blocks that have been confirmed, replace a higher certificate, or lower the final height. At a node it skips every check but the signatures."`
 }
 
 func (c *rulesSubmit) Run(ctx context.Context, from *cli.Sources, out io.Writer) error {

@@ -1,6 +1,10 @@
 package main
 
 import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 )
@@ -17,6 +21,10 @@ func TestARecordIsMadeAndSignedWithNoNode(t *testing.T) {
 	s.write("g.json", s.run("genesis --chain-id 7 --sequencer s --finality f --rules-key r1 --rules-key r2 --rules-key r3"))
 	s.expect("rules new --genesis plain.json --after none", "lists no rules keys")
 	s.expect("rules new --genesis g.json --after none --sequencer s2", "give HEIGHT:KEY")
+
+	zeros := "0x" + strings.Repeat("00", 32)
+	s.expect("genesis --chain-id 7 --sequencer s --finality f --rules-key "+zeros, "small order")
+	s.expect("rules new --genesis g.json --after none --sequencer 90:"+zeros, "small order")
 
 	s.write("1.json", s.run("rules new --genesis g.json --after none --sequencer 90:s2 --finality f2"))
 	for _, key := range []string{"r1", "r1", "s"} {
@@ -44,4 +52,22 @@ func TestARecordIsMadeAndSignedWithNoNode(t *testing.T) {
 	s.expect("rules show large.json", "too large")
 	s.expect("node --genesis g.json --datadir data --rules 2.json", "--rules: the rules record is refused")
 	s.expect("node --genesis g.json --datadir data --rules absent.json", "--rules: reading the rules record")
+}
+
+func TestANodeReadsItsRecordFromNoAddressOutsideAllowNet(t *testing.T) {
+	s := newShell(t)
+	s.run("keygen k")
+	s.write("g.json", s.run("genesis --chain-id 7 --sequencer k --finality k --rules-key k"))
+	outside := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("it has asked a server outside the range") }))
+	defer outside.Close()
+	listener, err := net.Listen("tcp", "127.0.0.2:0")
+	if err != nil {
+		t.Skip("this machine has one loopback address:", err)
+	}
+	inside := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.RedirectHandler(outside.URL, http.StatusFound)}}
+	inside.Start()
+	defer inside.Close()
+	for _, url := range []string{outside.URL, inside.URL} {
+		s.expect(fmt.Sprint("node --genesis g.json --datadir data --allow-net 127.0.0.2/32 --rules ", url), "outside --allow-net")
+	}
 }

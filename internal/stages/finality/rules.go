@@ -40,6 +40,20 @@ func changedKey(g *chain.Genesis) chain.Bytes {
 	return nil
 }
 
+// maxFormerKeys bounds the replaced finality keys that each commit lists.
+const maxFormerKeys = 16
+
+// withFormer adds a key to those, unless it is nil for the founding one.
+func withFormer(keys []chain.Bytes, key chain.Bytes) []chain.Bytes {
+	if key == nil {
+		return keys
+	}
+	return append(slices.Clip(keys[max(len(keys)+1-maxFormerKeys, 0):]), key)
+}
+
+// FormerKeys lists the last finality keys that the node has seen replaced, but for the founding one. It must not be changed.
+func (t *Tracker) FormerKeys() []chain.Bytes { return t.formerKeys }
+
 // fitFinalityKey forgets the certificates of a key that has been replaced, with the halts
 // that they caused and the final headers that the node has not built on.
 func (p *Plan) fitFinalityKey() error {
@@ -59,6 +73,7 @@ func (p *Plan) fitFinalityKey() error {
 	if !bytes.Equal(p.Finding.Key[:], key) { // or else the head record has outlived the blocks
 		p.Finding = blockstore.Finding{}
 	}
+	p.FormerFinalityKeys = withFormer(p.FormerFinalityKeys, p.FinalityKey)
 	p.FinalityKey, p.Certificate, p.urgent = key, nil, true
 	err := p.cutOffCertified()
 	p.Certificate = highest
@@ -128,6 +143,7 @@ func (t *Tracker) Rekey(next *chain.Genesis) {
 	t.saver.SaveProgress()
 	t.saver.Hurry()
 	if key := changedKey(next); !bytes.Equal(t.finalityKey, key) {
+		t.formerKeys = withFormer(t.formerKeys, t.finalityKey)
 		t.finalityKey, t.certificate = key, nil
 		t.Offer(next.Record().FinalityCertificate())
 	}

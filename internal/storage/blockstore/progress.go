@@ -26,6 +26,8 @@ type Progress struct {
 	Rules RulesMark `json:",omitzero"`
 	// FinalityKey is the one whose certificates the runs rest on. It is nil for the founding one.
 	FinalityKey chain.Bytes `json:",omitempty"`
+	// FormerFinalityKeys lists the last of those that it has replaced, oldest first.
+	FormerFinalityKeys []chain.Bytes `json:",omitempty"`
 	// Unruled is the heights at which a block may have been applied, or have filled a gap, without Terms.Rule.
 	Unruled Spans `json:",omitempty"`
 	// RetiredUpTo is the highest block that was ever dropped since its key had been retired.

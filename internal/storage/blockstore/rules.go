@@ -27,9 +27,12 @@ func MarkOf(g *chain.Genesis) RulesMark {
 	return RulesMark{g.Rules.ID(), g.Record().ID()}
 }
 
-// Beats reports whether a node with this mark must not answer under another. A record of other rules keys begins the count again.
+// Beats reports whether a node with this mark must not answer under another.
 func (m RulesMark) Beats(other RulesMark) bool {
-	return m.Record.Beats(other.Record) && (m.Keys == other.Keys || other == RulesMark{})
+	if m.Keys == other.Keys || other == (RulesMark{}) {
+		return m.Record.Beats(other.Record)
+	}
+	return m.Record.Outlasts(other.Record)
 }
 
 // RulesPaths are where the store in a directory has the two copies of its rules record.
