@@ -32,6 +32,11 @@ type summary struct {
 	Due uint64
 }
 
+// findSummary is the position of a segment among some that are in order, or the position that it would have.
+func findSummary(sealed []summary, seg segment) (int, bool) {
+	return slices.BinarySearchFunc(sealed, seg, func(m summary, seg segment) int { return cmp.Compare(m.Segment, seg) })
+}
+
 // tally sums up a segment as it is written.
 type tally struct {
 	pages    pageSet

@@ -158,13 +158,13 @@ func (s *Store) recover(genesis chain.Hash, witness string) error {
 	var hiding segment // the last of those that could not be read in full
 	replayed := m.Next == 0
 	for _, seg := range segments {
-		_, sealed := slices.BinarySearchFunc(m.Sealed, seg, func(m summary, seg segment) int { return cmp.Compare(m.Segment, seg) })
+		_, sealed := findSummary(m.Sealed, seg)
 		switch {
 		case sealed:
 		case seg&keptBit != 0:
 			err = s.replayKept(seg, segments)
 		case seg < m.Next:
-			retired = append(retired, seg) // just before a crash
+			retired = append(retired, seg) // just before a crash, unless it has been put back
 		default:
 			replayed = true
 			s.unread.Delete(seg) // unless this scan fails too
@@ -190,10 +190,15 @@ func (s *Store) recover(genesis chain.Hash, witness string) error {
 	if err := s.adoptRecord(saved, tail, survey{m, segments, sound, indexed, witness}); err != nil {
 		return err
 	}
+	returned, err := s.findReturned(m, retired)
+	if err != nil {
+		return err
+	}
+	retired = slices.DeleteFunc(retired, func(seg segment) bool { return slices.Contains(returned, seg) || !s.logs.wrote(seg) })
 	if err := s.endRecovery(replayed, doubtful, lost, retired); err != nil {
 		return err
 	}
-	return inOrder(func() error { return s.readAgain(unread) }, s.restoreUncompared)
+	return inOrder(func() error { return s.readAgain(append(unread, returned...)) }, s.restoreUncompared)
 }
 
 // endRecovery saves the progress and the doubtful records in a new segment, and makes a checkpoint.

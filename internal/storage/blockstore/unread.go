@@ -3,6 +3,7 @@ package blockstore
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 	"syscall"
@@ -121,7 +122,7 @@ func (s *Store) readAgain(segments []segment) error {
 		if s.isUnread(seg) {
 			continue
 		}
-		if err := s.logs.fs.Remove(s.logs.join(seg.name() + unreadSuffix)); err != nil {
+		if err := s.logs.fs.Remove(s.logs.join(seg.name() + unreadSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -136,10 +137,11 @@ func (s *Store) widen(found summary) {
 		s.keptPages.Delete(found.Segment)
 	}
 	sealed := slices.Clone(*s.sealed.Load())
-	for i, m := range sealed {
-		if m.Segment == found.Segment {
-			sealed[i] = summary{m.Segment, max(m.Bytes, found.Bytes), m.Pages.union(found.Pages), max(m.Due, found.Due)}
-		}
+	if i, listed := findSummary(sealed, found.Segment); listed {
+		m := sealed[i]
+		sealed[i] = summary{m.Segment, max(m.Bytes, found.Bytes), m.Pages.union(found.Pages), max(m.Due, found.Due)}
+	} else if found.Segment&keptBit == 0 && found.Bytes > 0 {
+		sealed = slices.Insert(sealed, i, found)
 	}
 	s.sealed.Store(&sealed)
 }

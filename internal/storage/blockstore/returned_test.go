@@ -1,0 +1,85 @@
+package blockstore
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tessel-network/tessel/chain"
+)
+
+// A start finds the loss, and the store goes on for a while, before the sound file comes back.
+func TestASegmentThatIsPutBackIsUsedAgainThroughAnyPowerCut(t *testing.T) {
+	harms := map[string]func(data []byte) []byte{
+		"missing":   func([]byte) []byte { return nil },
+		"emptied":   func([]byte) []byte { return []byte{} },
+		"cut short": func(data []byte) []byte { return data[:len(data)/2] },
+		"zeroed":    func(data []byte) []byte { clear(data[len(data)/2:][:sectorBytes]); return data },
+	}
+	keep := Retention{From: 40, Slice: Slice{Blocks: 1, Every: 2}}
+	for _, height := range []uint64{2, 60, 100} { // in a kept file, an old log, and the newest log
+		for name, harm := range harms {
+			t.Run(fmt.Sprint(name, " at ", height), func(t *testing.T) {
+				fs := vfs.NewCrashableMem()
+				s := open(t, fs)
+				must(t, s.Commit(&Batch{Progress: &Progress{Kept: keep}}))
+				puts := fill(t, s, 100, 1, func(uint64) Retention { return keep })
+				slot, err := s.index.slot(height, idOf(puts[height-1].Header.Hash()))
+				file := slot.places[kindBody].segment.name()
+				fs = killed(fs)
+				d := dir{fs: fs, path: s.logs.path}
+				sound, readErr := d.read(file)
+				must(t, err, readErr, fs.Remove(d.join(file)))
+				if left := harm(bytes.Clone(sound)); left != nil {
+					must(t, d.replace(file, left))
+				}
+
+				s = open(t, fs)
+				var lost Spans
+				for _, p := range puts {
+					if height := p.Header.Height; keep.Keeps(height) && held(t, s, p) != Whole {
+						lost = lost.With(height, height)
+					}
+				}
+				if len(lost) == 0 {
+					t.Fatal("nothing is lost")
+				}
+				progress, discarded := s.Progress(), puts[98]
+				progress.NoteLost(lost)
+				must(t, s.Commit(&Batch{Discards: []chain.Ref{discarded.Header.Ref()}, Progress: &progress}), s.Close())
+				must(t, d.replace(file, sound), d.sync())
+
+				cuts := []*vfs.MemFS{fs}
+				must(t, open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if op.Kind == errorfs.OpRename || op.Kind == errorfs.OpRemove {
+						cuts = append(cuts, fs.CrashClone(vfs.CrashCloneCfg{}), killed(fs))
+					}
+					return nil
+				}))).Close())
+				for _, fs := range cuts {
+					s := open(t, fs)
+					for _, p := range puts {
+						if parts := held(t, s, p); p == discarded && parts != 0 || p != discarded && keep.Keeps(p.Header.Height) && parts != Whole {
+							t.Fatalf("block %d has parts %b", p.Header.Height, parts)
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAnotherStoresLogIsNeitherUsedNorDeleted(t *testing.T) {
+	fs, otherFS := vfs.NewMem(), vfs.NewMem()
+	s, other := open(t, fs), open(t, otherFS)
+	foreign, name := fill(t, other, 1, 1, keepAll)[0], other.active.segment.name()
+	data, err := other.logs.read(name)
+	must(t, err, s.Close(), s.logs.replace(name, data)) // the store has deleted its own, which was empty
+	s = open(t, fs)
+	if _, err := s.logs.read(name); err != nil || held(t, s, foreign) != 0 {
+		t.Fatalf("the file gives %v, and its block has parts %b", err, held(t, s, foreign))
+	}
+}
