@@ -121,6 +121,41 @@ func TestOnlyTheDamagedPartsOfAStateAreFetchedAgain(t *testing.T) {
 	}
 }
 
+// A salvage is given up by a restart, which then takes up the damaged state at its last checkpoint.
+func TestNoBlockThatARestartNeedsIsPrunedAmidASalvage(t *testing.T) {
+	t.Parallel()
+	n, from, tip := pruned(t, 100)
+	n.stop()
+	n.config.History, n.config.MemoryBytes = 4, 8<<10 // so that it prunes every few blocks
+	n.mustBoot()
+	grow := func(count int) {
+		for range count {
+			tip = n.world.grow(tip, 1, everyTwoSeconds)
+			from.push(tip)
+			n.OfferCertificate(tip.parent.certificate())
+			n.push(tip)
+		}
+	}
+	grow(40)
+	durable := n.state.Durable().Height
+	if durable > 50 {
+		t.Fatal("the state is durable at", durable)
+	}
+	n.wantRefused(n.spoilValues(tip, 1))
+	grow(40)
+	if n.HasState() || n.state.Durable().Height != durable {
+		t.Fatalf("no salvage waits: %+v", n.Status())
+	}
+	for _, b := range tip.after(durable) {
+		if _, err := n.store.Diff(b.ref()); err != nil {
+			t.Fatalf("the state is durable at %d, and block %s gives %v", durable, b.ref(), err)
+		}
+	}
+	n.cutPower()
+	n.supply(from, tip, 20*time.Second)
+	n.wantState(tip)
+}
+
 func TestAStateThatHasLostAFileKeepsWhatWasInTheOthers(t *testing.T) {
 	t.Parallel()
 	for _, suffix := range []string{".values", ".history", ".pages", ".mirror"} {

@@ -86,8 +86,8 @@ func (r *Recovery) Step() {
 
 // replayFloor is the height above which a recovery could need the diffs.
 func (r *Recovery) replayFloor() uint64 {
-	if r.snapshot.Active() {
-		return max(r.snapshot.Floor(), 1) - 1 // that block may be the base
+	if !r.Head.HasState() {
+		return 0 // a restart may go back to the last checkpoint of the state that is being salvaged or replaced
 	}
 	if base := r.history.Base(); r.history.KeepsBase() || (base.Height > 0 && base == r.Head.Final().Ref()) {
 		return min(r.applier.ReplayFloor(), base.Height-1) // the next start will judge it
