@@ -68,11 +68,15 @@ func (s *Store) Patch(from Supply) (result Patched, err error) {
 		if head.History.Oldest < head.oldestGiven(final) { // or the scrub would go on reading history that no peer has
 			w.publish(head, final, false)
 		}
-		p := patcher{Store: s, final: final, Supply: from, seen: map[proof.Prefix]bool{}}
+		p := patcher{Store: s, final: final, Supply: from, own: ownWrites{blocks: from.Losing}}
 		if from.Losing == nil {
 			p.Ancestor = head.Block.Height
 		}
 		err := p.run()
+		for err == nil && p.own.readAsked(p.Parts) {
+			p.Again = true
+			err = p.run()
+		}
 		if result, changed = p.Patched, p.Taken > 0 || p.rewritten; changed {
 			w.replaced.Store(true)
 		}
@@ -110,14 +114,14 @@ type patcher struct {
 	final uint64
 	Supply
 	queue     []*awaitedLoss
-	seen      map[proof.Prefix]bool  // the pages that this call has read
-	own       map[path][]chain.Write // those of the losing blocks, in order; nil until they are needed
+	seen      map[proof.Prefix]bool // the pages that this call has read
+	own       ownWrites
 	rewritten bool
 }
 
 func (p *patcher) run() error {
 	w := p.writer
-	p.queue, w.awaited = w.awaited, nil
+	p.queue, w.awaited, p.Wants, p.seen = w.awaited, nil, nil, map[proof.Prefix]bool{}
 	known := map[loss]bool{}
 	for _, a := range p.queue {
 		known[a.loss] = true
@@ -145,7 +149,7 @@ func (p *patcher) run() error {
 		if len(p.Wants) > before {
 			w.awaited = append(w.awaited, a)
 		}
-		if len(p.Wants) > maxLosses || len(w.copies.all()) > maxCopies {
+		if (len(p.Wants) > maxLosses && !p.own.isAsked()) || len(w.copies.all()) > maxCopies {
 			return fmt.Errorf("%w: too much of it is lost to be patched", ErrCorrupt)
 		}
 	}
@@ -203,36 +207,17 @@ func (p *patcher) replaceValues(a *awaitedLoss, lost []leaf, height uint64) erro
 
 // entryOf is nil unless the supply has the entry of a leaf, which lies under a prefix.
 func (p *patcher) entryOf(l *leaf, at proof.Prefix) []byte {
-	writes := slices.Clone(p.ownWrites()[l.path])
 	for _, part := range p.Parts {
-		if part.Prefix.Covers(at) {
-			writes = slices.AppendSeq(writes, chain.WritesOf(part.Entries))
+		if !part.Prefix.Covers(at) {
+			continue
+		}
+		for w := range chain.WritesOf(part.Entries) {
+			if w.Value != nil && proof.LeafOf(w.Key, w.Value).Hash == l.hash {
+				return w.Append(nil)
+			}
 		}
 	}
-	for _, w := range writes {
-		if w.Value != nil && proof.LeafOf(w.Key, w.Value).Hash == l.hash {
-			return w.Append(nil)
-		}
-	}
-	return nil
-}
-
-// ownWrites are those of the losing blocks, as far as they can be read.
-func (p *patcher) ownWrites() map[path][]chain.Write {
-	if p.own != nil || p.Losing == nil {
-		return p.own
-	}
-	p.own = map[path][]chain.Write{}
-	for b, err := range p.Losing {
-		if err != nil {
-			break
-		}
-		for w := range b.Diff.Writes() {
-			at := *pathOf(w.Key)
-			p.own[at] = append(p.own[at], w)
-		}
-	}
-	return p.own
+	return p.own.entryOf(l)
 }
 
 // replacement is all the entries that a page's buckets had, or others that give its hash under its waiting leaves.
@@ -350,9 +335,9 @@ func (p *patcher) bucketFrom(b part, sound []byte, lost []proof.Prefix) (entries
 				put(w, at)
 			}
 		}
-		for at, writes := range p.ownWrites() {
+		for at, w := range p.own.under(b.at) {
 			if isLost(&at) {
-				put(writes[len(writes)-1], &at)
+				put(w, &at)
 			}
 		}
 		for w := range chain.WritesOf(sound) {

@@ -3,7 +3,9 @@ package statedb
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -149,6 +151,37 @@ func TestAPartIsTakenOnlyWithTheKnownHash(t *testing.T) {
 	if must(t, errors.Join(s.Damage(), compare(t, s, head, key), s.Scrub(t.Context()))); s.Mended() == nil {
 		t.Error("the damage is no longer reported")
 	}
+}
+
+// The losing blocks change keys of the lost bucket, so the peer's part serves only with their writes.
+func TestAPatchAmidAReorgHoldsOnlyTheLosingWritesThatItNeeds(t *testing.T) {
+	s, head, key, wants := withALostBucket(t)
+	forked := &modelBlock{values: maps.Clone(head.values)}
+	forked.values[string(key)] = []byte("before the fork")
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	var held int64
+	losing := func(yield func(Block, error) bool) {
+		before := heap()
+		for i := range 10 {
+			writes := []chain.Write{{Key: key, Value: head.values[string(key)]}}
+			for j := range 20_000 {
+				writes = append(writes, chain.Write{Key: fmt.Append(nil, "absent", i, j)})
+			}
+			yield(Block{Diff: chain.NewDiff(writes)}, nil)
+		}
+		held = max(held, heap()-before)
+	}
+	at := wants[0].Prefix
+	p, err := s.Patch(Supply{Parts: []Part{{at, forked.chunk(at).Entries}}, Losing: losing, Ancestor: head.Ref.Height})
+	if must(t, err); p.Taken != 1 || len(p.Wants) > 0 || held > 4<<20 {
+		t.Fatalf("%+v, with %d MiB of the blocks' writes held", p, held>>20)
+	}
+	must(t, compare(t, s, head, key))
 }
 
 func TestAPartServesThoughTheHeadHasMovedOrItsSenderIsAhead(t *testing.T) {
