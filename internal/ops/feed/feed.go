@@ -83,6 +83,9 @@ func (f *Feed) HeadChanged(change stages.HeadChange) {
 		f.heads[f.events%keptHeads] = event
 		f.events++
 	}
+	if len(change.Removed) > 0 {
+		f.dropOldReorgs()
+	}
 	wake(&f.changed)
 }
 

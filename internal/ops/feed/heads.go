@@ -15,6 +15,8 @@ const (
 	maxHeadsAtOnce = 64
 	// keptHeads is how far a subscriber to heads may fall behind.
 	keptHeads = 1024
+	// keptRefs bounds the blocks that the kept reorgs name, at 5 MiB. The latest is kept whatever its depth.
+	keptRefs = 1 << 17
 	// refBytes is what a reorg's notification holds for each block that it names.
 	refBytes = 128
 )
@@ -43,6 +45,20 @@ func refs(headers []*chain.Header) []chain.Ref {
 		out[i] = h.Ref()
 	}
 	return out
+}
+
+// dropOldReorgs follows a reorg. A subscriber that has yet to read one that is dropped is ended there.
+func (f *Feed) dropOldReorgs() {
+	named := 0
+	for age := range min(f.events, keptHeads) {
+		event := &f.heads[(f.events-1-age)%keptHeads]
+		if *event == nil || len((*event).Removed) == 0 {
+			continue
+		}
+		if named += len((*event).Removed) + len((*event).Added); named > keptRefs && age > 0 {
+			*event = nil
+		}
+	}
 }
 
 // Heads is a subscription to new heads and reorgs, for one goroutine.

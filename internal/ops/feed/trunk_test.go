@@ -2,8 +2,10 @@ package feed
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
+	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 )
@@ -14,6 +16,32 @@ func TestAReorgTooDeepToListEndsASubscriptionToHeads(t *testing.T) {
 	f.HeadChanged(stages.HeadChange{Head: head, Added: []*chain.Header{head}, Unlisted: true})
 	if event, err := heads.Next(t.Context()); err == nil {
 		t.Fatalf("it was told of a %s", event.Type)
+	}
+}
+
+func TestOldReorgsAreKeptOnlyAsFarAsTheyNameFewBlocks(t *testing.T) {
+	f, branch := New(nil), slices.Repeat([]*chain.Header{new(chain.Header)}, keptRefs/20)
+	slow, prompt := f.Heads(), f.Heads()
+	for i := range 40 {
+		if i == 39 {
+			branch = slices.Repeat(branch, 20) // too deep to be kept but for being the latest
+		}
+		f.HeadChanged(stages.HeadChange{Head: branch[0], Removed: branch, Added: branch})
+		if event, err := prompt.Next(t.Context()); err != nil || len(event.Removed) != len(branch) {
+			t.Fatalf("reorg %d removes %d blocks: %v", i, len(event.Removed), err)
+		}
+		named := 0
+		for _, event := range f.heads {
+			if event != nil {
+				named += len(event.Removed) + len(event.Added)
+			}
+		}
+		if named > max(keptRefs, 2*len(branch)) {
+			t.Fatalf("after reorg %d the feed names %d blocks", i, named)
+		}
+	}
+	if _, err := slow.Next(t.Context()); !errors.Is(err, api.ErrLimit) {
+		t.Fatal("a subscriber that has missed a reorg gets", err)
 	}
 }
 
