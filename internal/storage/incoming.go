@@ -259,7 +259,7 @@ func (d *OnDisk) promote() error {
 		return err
 	}
 	for _, name := range slices.Sorted(slices.Values(old)) {
-		if path := files.PathJoin(dir, name); !isDir(files, path) {
+		if path := files.PathJoin(dir, name); (goesAtReset(name) || name == unfitName) && !isDir(files, path) {
 			err = errors.Join(err, files.Remove(path))
 		}
 	}

@@ -34,20 +34,23 @@ func (k *killedAmidRemoval) RemoveAll(path string) error {
 	return errors.Join(errKilled, k.FS.RemoveAll(k.PathJoin(path, names[k.file])))
 }
 
+func refAt(height uint64) chain.Ref { return chain.Ref{Height: height, Hash: chain.Hash{byte(height)}} }
+
+// fetchAt imports a state of one key.
+func fetchAt(t *testing.T, d *OnDisk, height uint64) error {
+	chunk := &proof.Chunk{Height: height, Entries: proof.AppendEntry(nil, []byte("key"), []byte("value"))}
+	root := proof.Root(map[string][]byte{"key": []byte("value")})
+	return errors.Join(d.Import(&statedb.Verified{Chunk: chunk}), d.FinishImport(t.Context(), statedb.Each(), refAt(height), root, refAt(height)))
+}
+
 func TestAKillAmidTheRemovalOfAPromotedSnapshotIsNotTakenForDamage(t *testing.T) {
-	at := func(height uint64) chain.Ref { return chain.Ref{Height: height, Hash: chain.Hash{byte(height)}} }
-	fetch := func(d *OnDisk, height uint64) error {
-		chunk := &proof.Chunk{Height: height, Entries: proof.AppendEntry(nil, []byte("key"), []byte("value"))}
-		root := proof.Root(map[string][]byte{"key": []byte("value")})
-		return errors.Join(d.Import(&statedb.Verified{Chunk: chunk}), d.FinishImport(t.Context(), statedb.Each(), at(height), root, at(height)))
-	}
 	for file := 0; ; file++ {
 		disk := &killedAmidRemoval{FS: vfs.NewMem(), file: file}
 		d, err := OpenState(statedb.Options{FS: disk, Dir: "state", Inline: true})
-		if err := errors.Join(err, fetch(d, 1), d.KeepAside()); err != nil {
+		if err := errors.Join(err, fetchAt(t, d, 1), d.KeepAside()); err != nil {
 			t.Fatal(err)
 		}
-		if err := errors.Join(fetch(d, 9), d.Close()); !disk.killed {
+		if err := errors.Join(fetchAt(t, d, 9), d.Close()); !disk.killed {
 			if err != nil || file == 0 {
 				t.Fatalf("after %d kills: %v", file, err)
 			}
@@ -55,7 +58,7 @@ func TestAKillAmidTheRemovalOfAPromotedSnapshotIsNotTakenForDamage(t *testing.T)
 		}
 		var log bytes.Buffer
 		d, err = OpenState(statedb.Options{FS: disk.FS, Dir: "state", Inline: true, Log: slog.New(slog.NewTextHandler(&log, nil))})
-		if err != nil || d.Head() != at(9) || log.Len() > 0 {
+		if err != nil || d.Head() != refAt(9) || log.Len() > 0 {
 			t.Fatalf("without file %d: %v, %s", file, err, &log)
 		}
 		names, err := disk.List("state")
@@ -63,6 +66,26 @@ func TestAKillAmidTheRemovalOfAPromotedSnapshotIsNotTakenForDamage(t *testing.T)
 			t.Fatalf("left behind: %v, %v", names, err)
 		}
 	}
+}
+
+func TestNothingThatEndsAStateDeletesAnOperatorsFiles(t *testing.T) {
+	disk, others := vfs.NewMem(), []string{"first.state", "aquota.user", "notes.history", "volume.tree", "1.values"}
+	err := disk.MkdirAll("state", 0o755)
+	for _, name := range others {
+		f, createErr := disk.Create("state/"+name, vfs.WriteCategoryUnspecified)
+		err = errors.Join(err, createErr, f.Close())
+	}
+	check := func(step string, err error) {
+		t.Helper()
+		names, _ := disk.List("state")
+		if err != nil || slices.ContainsFunc(others, func(name string) bool { return !slices.Contains(names, name) }) {
+			t.Fatalf("%s leaves %v: %v", step, names, err)
+		}
+	}
+	d, openErr := OpenState(statedb.Options{FS: disk, Dir: "state", Inline: true})
+	check("a start", errors.Join(err, openErr))
+	check("a skip", errors.Join(fetchAt(t, d, 1), d.KeepAside(), fetchAt(t, d, 9), d.Close()))
+	check("a reset", ResetState(disk, "state"))
 }
 
 // withoutLinks fails as Linux does on a file system that has no hard links.

@@ -18,7 +18,10 @@ func isOfState(name string) bool {
 	return statedb.IsOwnFile(name) || migrate.IsOwnFile(name) || name == incomingDir || name == replayDir
 }
 
-func goesAtReset(name string) bool { return isOfState(name) || migrate.IsByproduct(name) }
+// goesAtReset reports whether a name goes with the state. The directory may be a volume, with an operator's files too.
+func goesAtReset(name string) bool {
+	return isOfState(name) || statedb.IsByproduct(name) || migrate.IsByproduct(name)
+}
 
 // ResetState deletes a state of any format, and whatever was to replace it, and leaves an empty one. It is only for
 // an operator's command, under the block store's lock. It needs no room, and after a crash a start uses no part of the old state.

@@ -12,6 +12,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -53,7 +55,20 @@ func (d directory) path(name string) string { return d.fs.PathJoin(d.dir, name) 
 
 // IsOwnFile reports whether a name in a state's directory is one of this package's.
 func IsOwnFile(name string) bool {
-	return name == spillName || slices.Contains(manifestNames[:], name) || slices.Contains(suffixes[:], filepath.Ext(name))
+	return name == spillName || slices.Contains(manifestNames[:], name) || IsLogName(name, suffixes[:]...)
+}
+
+// IsLogName reports whether a name is an address, in 16 hexadecimal digits, and one of some suffixes.
+func IsLogName(name string, suffixes ...string) bool {
+	suffix := filepath.Ext(name)
+	start, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 16, 64)
+	return err == nil && name == fileName(start, suffix) && slices.Contains(suffixes, suffix)
+}
+
+// IsByproduct reports whether a crash may have left a name, on the way to one of this package's.
+func IsByproduct(name string) bool {
+	suffix := filepath.Ext(name)
+	return (suffix == draftSuffix || suffix == foundSuffix) && IsOwnFile(strings.TrimSuffix(name, suffix))
 }
 
 // Reset empties the state in a directory that is not open.

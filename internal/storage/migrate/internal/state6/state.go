@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,7 +34,7 @@ var checkpointNames = []string{"checkpoint", "checkpoint.spare"}
 
 // IsOwnFile reports whether a name is that of a checkpoint or a log. Earlier formats have the same names.
 func IsOwnFile(name string) bool {
-	return slices.Contains(checkpointNames, name) || strings.HasSuffix(name, ".tree") || strings.HasSuffix(name, ".undo")
+	return slices.Contains(checkpointNames, name) || statedb.IsLogName(name, ".tree", ".undo")
 }
 
 // State is an open checkpoint.
