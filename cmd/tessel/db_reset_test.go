@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"maps"
 	"os"
 	"path/filepath"
@@ -52,6 +53,27 @@ func TestAResetSaysWhatItCostsAndTakesOnlyTheState(t *testing.T) {
 	s.expect("db stats"+flags, "at block 0")
 	s.expect("db export out"+flags, "Wrote blocks 1 to") // which replays them
 	s.expect("db stats"+flags, "at block "+held.State.String())
+}
+
+// The holder is in this process, so only a lock on the directories themselves can show it under another name.
+func TestNoToolPassesARunningNodeByALostLockFileOrALinkToItsState(t *testing.T) {
+	s := newShell(t)
+	f, err := releases.Unpack(releases.Stopped, vfs.Default, ".")
+	s.check(err)
+	text, err := json.Marshal(f.Genesis)
+	s.check(err)
+	s.write("genesis.json", string(text))
+	running, err := offline.Open(offline.Options{FS: vfs.Default, BlocksDir: "archive/blocks", StateDir: "archive/state", Genesis: f.Genesis})
+	s.check(err)
+	defer running.Close()
+	s.check(errors.Join(os.Remove("archive/blocks/LOCK"), os.RemoveAll("pruned/state"), os.Symlink("../archive/state", "pruned/state")))
+	for _, datadir := range []string{"archive", "pruned"} {
+		for _, command := range []string{"stats", "check", "check --repair", "export out", "reset --yes"} {
+			s.expect("db "+command+" --genesis genesis.json --datadir "+datadir, "is locked")
+		}
+	}
+	s.check(os.RemoveAll("pruned/blocks"))
+	s.expect("db reset --yes --genesis genesis.json --datadir pruned", "is locked")
 }
 
 // contents reads every file below the working directory.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
+	"github.com/tessel-network/tessel/internal/util/durable"
 )
 
 // overlay shows some files and directories of a disk, and keeps every change to them in memory.
@@ -21,9 +22,10 @@ import (
 // linked, replaced and removed. The stores never write to a file that they have not created.
 type overlay struct {
 	*vfs.MemFS
-	disk  vfs.FS
-	paths []string
-	mark  []byte // begins the files that name one of the disk's; random, so that no other does
+	disk     vfs.FS
+	paths    []string
+	stateDir string
+	mark     []byte // begins the files that name one of the disk's; random, so that no other does
 }
 
 // maxPathBytes is the longest path that Linux takes.
@@ -32,17 +34,14 @@ const maxPathBytes = 4096
 // Overlay shows the files of a block store and its state, once the store has been opened on it. No change reaches the disk.
 func Overlay(disk vfs.FS, blocksDir, stateDir string) vfs.FS {
 	paths := append([]string{blocksDir, stateDir}, blockstore.PathsBeside(blocksDir)...)
-	return &overlay{MemFS: vfs.NewMem(), disk: disk, paths: paths, mark: []byte(rand.Text())}
+	return &overlay{MemFS: vfs.NewMem(), disk: disk, paths: paths, stateDir: stateDir, mark: []byte(rand.Text())}
 }
 
-// Lock takes the lock on the disk. Only then do the files appear, as no node can change them.
+// Lock takes the node's own lock on the disk. Only then do the files appear, as no node can change them.
 func (o *overlay) Lock(name string) (io.Closer, error) {
-	lock, err := o.disk.Lock(name)
-	if _, unopened := errors.AsType[*fs.PathError](err); unopened && (errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission)) {
-		lock, err = lockToRead(o.disk, name)
-	}
+	lock, err := durable.Lock(readersDisk{o.disk}, name, o.stateDir)
 	if errors.Is(err, fs.ErrNotExist) { // a node would have made the directory
-		lock, err = o.MemFS.Lock(name)
+		lock, err = durable.LockDirs(o.disk, o.stateDir)
 	}
 	if err != nil {
 		return nil, err
@@ -55,9 +54,15 @@ func (o *overlay) Lock(name string) (io.Closer, error) {
 	return lock, nil
 }
 
-// lockToRead is for a file that cannot be written. It still excludes a node that has the same files under another mount.
-func lockToRead(disk vfs.FS, name string) (io.Closer, error) {
-	f, err := disk.Open(name)
+// readersDisk can also lock a file that cannot be written. That still excludes a node that has the same files under another mount.
+type readersDisk struct{ vfs.FS }
+
+func (d readersDisk) Lock(name string) (io.Closer, error) {
+	lock, err := d.FS.Lock(name)
+	if _, unopened := errors.AsType[*fs.PathError](err); !unopened || !errors.Is(err, syscall.EROFS) && !errors.Is(err, fs.ErrPermission) {
+		return lock, err
+	}
+	f, err := d.Open(name)
 	if err != nil {
 		return nil, err
 	}
