@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"strconv"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -95,6 +96,7 @@ func (c *Config) Check() error {
 
 func (c *Config) checkPorts() error {
 	taken := map[string]string{}
+	peers, _ := p2p.ParseListen(cmp.Or(c.Listen, DefaultListen)) // it has been checked
 	for _, port := range []struct{ flag, hostPort string }{{"rpc", c.RPC}, {"submit", c.Submit}, {"metrics", c.Metrics}} {
 		if port.hostPort == "" {
 			continue
@@ -107,7 +109,16 @@ func (c *Config) checkPorts() error {
 		if other := taken[port.hostPort]; other != "" && number != 0 {
 			return settingError{port.flag, fmt.Errorf("--%s and --%s cannot both have %s", other, port.flag, port.hostPort)}
 		}
+		if at, err := netip.ParseAddrPort(port.hostPort); err == nil && number != 0 && !c.NoTCP && clashes(at, peers) {
+			return settingError{port.flag, fmt.Errorf("--listen and --%s cannot both have port %d", port.flag, number)}
+		}
 		taken[port.hostPort] = port.flag
 	}
 	return nil
+}
+
+// clashes reports whether two listeners cannot both be bound.
+func clashes(a, b netip.AddrPort) bool {
+	either := a.Addr().IsUnspecified() || b.Addr().IsUnspecified()
+	return a == b || (a.Port() == b.Port() && either && a.Addr().Is4() == b.Addr().Is4())
 }

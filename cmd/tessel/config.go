@@ -28,6 +28,9 @@ func (c *configCommand) Run(command *kong.Context, from *cli.Sources, out io.Wri
 		return from.Blame(err, "")
 	}
 	cfg, err := c.nodeConfig()
+	if err == nil {
+		err = checkPaths(cfg)
+	}
 	if err != nil {
 		return from.Blame(err, "")
 	}
@@ -59,6 +62,17 @@ func (c *configCommand) Run(command *kong.Context, from *cli.Sources, out io.Wri
 	}
 	for _, name := range strays {
 		fmt.Fprintf(out, "\n# The variable %s is set, but is not a setting.\n", name)
+	}
+	return nil
+}
+
+// checkPaths finds what is in the way of the node's own files. A missing directory is not, since a supervisor may make that at each start.
+func checkPaths(cfg node.Config) error {
+	if info, err := os.Stat(cfg.DataDir); err == nil && !info.IsDir() {
+		return fmt.Errorf("--datadir: %s is not a directory", cfg.DataDir)
+	}
+	if info, err := os.Lstat(cfg.AdminSocket); err == nil && info.Mode().Type() != os.ModeSocket {
+		return fmt.Errorf("--admin-socket: %s exists, and is not a socket", cfg.AdminSocket)
 	}
 	return nil
 }

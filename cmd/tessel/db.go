@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,8 +36,9 @@ type dbCommand struct {
 // dataDir names the data of a node that is stopped.
 type dataDir struct {
 	cli.SettingsFile
-	Genesis string `type:"path" placeholder:"FILE" help:"The chain's genesis file. Required."`
-	Datadir string `type:"path" default:"${datadir}" placeholder:"DIR" help:"The node's data directory (default ${default})."`
+	Genesis string       `type:"path" placeholder:"FILE" help:"The chain's genesis file. Required."`
+	Datadir string       `type:"path" default:"${datadir}" placeholder:"DIR" help:"The node's data directory (default ${default})."`
+	Memory  memoryBudget `default:"auto" placeholder:"SIZE" help:"Budget for caches and for replaying blocks. It is cut to fit a container, as the node's is."`
 }
 
 // access is what a command may do to the data.
@@ -71,12 +73,20 @@ func (d *dataDir) locate(may access) (o offline.Options, exists bool, _ error) {
 	return offline.Options{FS: vfs.Default, BlocksDir: blocks, StateDir: filepath.Join(d.Datadir, node.StateDir), Genesis: genesis, ReadOnly: true}, exists, nil
 }
 
+// fitMemory holds the process to its budget as a node's is held, and returns that.
+func (d *dataDir) fitMemory() int {
+	cfg := node.Config{MemoryBytes: cmp.Or(int(d.Memory), offline.DefaultMemoryBytes)}
+	cfg.TuneRuntime()
+	return cfg.MemoryBytes
+}
+
 // use opens the data for as long as f runs.
 func (d *dataDir) use(ctx context.Context, may access, f func(*offline.Data) error) error {
 	o, exists, err := d.locate(may)
 	if err != nil {
 		return err
 	}
+	o.MemoryBytes = d.fitMemory()
 	_, err = os.Stat(o.StateDir)
 	if (exists || err == nil) && (may == changes || may == creates) {
 		if err := withData(ctx, o, refuseDamagedState); err != nil {
@@ -274,6 +284,11 @@ func (c *dbExportCommand) Run(ctx context.Context, out io.Writer) error {
 			return err
 		}
 		fmt.Fprintf(out, "Wrote blocks %d to %d to %s.\n", first, last, c.File)
+		if c.From == 0 {
+			for _, span := range data.BelowSkipped(first) {
+				fmt.Fprintf(out, "It lacks blocks %s, which lie below some that the node skipped. Export those too, with --from %d --to %d.\n", span, span.First, span.Last)
+			}
+		}
 		return nil
 	})
 }

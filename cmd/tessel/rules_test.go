@@ -50,8 +50,12 @@ func TestARecordIsMadeAndSignedWithNoNode(t *testing.T) {
 
 	s.write("large.json", strings.Repeat(" ", 1<<20))
 	s.expect("rules show large.json", "too large")
-	s.expect("node --genesis g.json --datadir data --rules 2.json", "--rules: the rules record is refused")
-	s.expect("node --genesis g.json --datadir data --rules absent.json", "--rules: reading the rules record")
+	for _, command := range []string{"config", "node --listen /ip4/127.0.0.1/udp/0/quic-v1 --rpc off --allow-net 127.0.0.0/8"} {
+		s.expect(command+" --genesis g.json --datadir data --rules 2.json", "--rules: the rules record is refused")
+		s.expect(command+" --genesis g.json --datadir data --rules absent.json", "--rules: reading the rules record")
+	}
+	s.expect("config --datadir g.json", "error: ", "is not a directory")
+	s.expect("config --admin-socket g.json", "error: ", "is not a socket")
 }
 
 func TestANodeReadsItsRecordFromNoAddressOutsideAllowNet(t *testing.T) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/cli"
+	"github.com/tessel-network/tessel/internal/storage/statefile"
 	"github.com/tessel-network/tessel/node"
 )
 
@@ -101,7 +103,7 @@ type settings struct {
 	cli.Log
 }
 
-// nodeConfig has been checked, but has no genesis if none was named.
+// nodeConfig has been checked, but has no genesis if none was named. That is under the record of --rules, unless it is a URL.
 func (s *settings) nodeConfig() (node.Config, error) {
 	if s.MaxHeadAge <= 0 {
 		return node.Config{}, errors.New("--max-head-age must be above zero")
@@ -112,6 +114,15 @@ func (s *settings) nodeConfig() (node.Config, error) {
 	genesis, err := readGenesis(s.Genesis)
 	if err != nil && err != errNoGenesis {
 		return node.Config{}, err
+	}
+	if s.Rules != "" && !statefile.IsURL(s.Rules) {
+		r, err := readRecord(context.Background(), s.Rules)
+		if err == nil && genesis != nil {
+			genesis, err = under(genesis, r)
+		}
+		if err != nil {
+			return node.Config{}, fmt.Errorf("--rules: %w", err)
+		}
 	}
 	cfg := node.Config{
 		Genesis:              genesis,

@@ -40,6 +40,7 @@ func TestASettingIsRefusedWithItsLineByTheNodeAndByConfigAlike(t *testing.T) {
 		`rpc = "127.0.0.1:"`:               "like 127.0.0.1:7341",
 		`submit = "http://127.0.0.1:7342"`: "like 127.0.0.1:7341",
 		`metrics = "127.0.0.1:7341"`:       "cannot both",
+		`metrics = "127.0.0.1:7340"`:       "cannot both",
 		`allow-net = [""]`:                 "none of them empty",
 		`bootstrap = [["a"]]`:              "list of texts",
 		`bootstrap = ["a"]`:                "bad peer address",

@@ -73,6 +73,9 @@ func (d *Data) Export(ctx context.Context, w io.Writer, first, last uint64) (uin
 	if begins := d.Genesis.Block0.Height; p.First <= begins {
 		return 0, 0, fmt.Errorf("there is no block %d to export: the genesis names block %d, and the signed blocks follow that", p.First, begins)
 	}
+	if err := checkUnskipped(saved, p.First, p.Last); err != nil {
+		return 0, 0, err
+	}
 	lastHeader := p.Last
 	if c := r.Certificate(); c != nil && p.First <= c.Block.Height {
 		// Without a certificate every block is imported with the means to undo it, which takes time

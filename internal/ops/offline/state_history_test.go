@@ -56,3 +56,16 @@ func TestAnImportKeepsAsMuchStateHistoryAsTheNodeWould(t *testing.T) {
 	wantImport(t, d, file, 200, "")
 	wantStateHistory(t, d, 200)
 }
+
+// A scan, or a kill, leaves a state with more history than the node's setting asks for.
+func TestAnImportRecordsNoStateHistoryThatTheNodeWasNotGiven(t *testing.T) {
+	d, file := killedWithHistory(t)
+	export(t, d, 0, 0) // which replays the saved blocks
+	p := d.progress()
+	p.StateHistory, p.Applied = new(uint64), 20
+	must(t, d.store.Commit(&blockstore.Batch{Progress: &p}))
+	wantImport(t, d, file, 200, "")
+	if recorded := *d.progress().StateHistory; recorded != 0 {
+		t.Fatalf("the directory now remembers --state-history %d", recorded)
+	}
+}

@@ -2,7 +2,9 @@ package offline
 
 import (
 	"bytes"
+	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,8 +44,15 @@ func TestACheckFindsDamageInAnUnfinishedSnapshot(t *testing.T) {
 }
 
 func TestAnExportBeginsAboveTheBlocksThatWereSkipped(t *testing.T) {
-	d := withoutPayloads(t, func(*blockstore.Progress) {})
+	d := withoutPayloads(t, func(p *blockstore.Progress) { p.Checkpoint, p.FetchedUnder = p.Base, p.Base })
 	if first, last, err := d.Export(t.Context(), io.Discard, 0, 0); err != nil || first != 21 || last < 40 {
 		t.Fatalf("blocks %d to %d: %v", first, last, err)
 	}
+	if below := d.BelowSkipped(21); !slices.Equal(below, blockstore.Spans{{First: 1, Last: 10}}) {
+		t.Error("it is said to lack", below)
+	}
+	if _, _, err := d.Export(t.Context(), io.Discard, 1, 0); !strings.Contains(fmt.Sprint(err), "skipped the blocks just below 21") {
+		t.Error("an export across the gap gives", err)
+	}
+	export(t, d, 1, 10)
 }

@@ -53,6 +53,11 @@ func ReadRules(fs vfs.FS, dir string) (copies [2][]byte) {
 // Rules is ReadRules for an open store.
 func (s *Store) Rules() [2][]byte { return ReadRules(s.logs.fs, s.logs.path) }
 
+// ReportRules counts one of the copies as damaged, and names it in the log.
+func (s *Store) ReportRules(index int) {
+	s.report(fmt.Errorf("%s is missing or %w", RulesPaths(s.logs.path)[index], ErrDamaged))
+}
+
 // SaveRules returns once both copies durably hold an encoded record.
 func (s *Store) SaveRules(record []byte) error {
 	fs := s.logs.fs
