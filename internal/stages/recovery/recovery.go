@@ -81,11 +81,17 @@ func (r *Recovery) Step() {
 	if r.Head.Recovered() && !r.givenUp() { // a salvage takes long, and would hold up the start
 		r.snapshot.Salvage()
 	}
-	r.Saver.Compact(r.replayFloor)
+	r.Saver.Compact()
 }
 
-// replayFloor is the height above which a recovery could need the diffs.
-func (r *Recovery) replayFloor() uint64 {
+// KeepsReserve implements stage.Pruner. A state that is being replaced leaves the blocks their room, and gives way before they lack it.
+func (r *Recovery) KeepsReserve() bool {
+	_, replacing := r.State.Kept()
+	return r.Head.HasState() && !replacing
+}
+
+// ReplayFloor implements stage.Pruner.
+func (r *Recovery) ReplayFloor() uint64 {
 	if !r.Head.HasState() {
 		return 0 // a restart may go back to the last checkpoint of the state that is being salvaged or replaced
 	}

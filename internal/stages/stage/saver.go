@@ -61,6 +61,7 @@ type Saver struct {
 	headers, bodies, diffs cursor
 	detachedHeight         uint64
 	compaction             compaction
+	pruner                 Pruner // nil until PruneWith
 }
 
 // batch is what one commit writes.
@@ -197,6 +198,9 @@ func (s *Saver) Commit(progress blockstore.Progress, done func()) {
 		s.linger = nil
 	}
 	b := s.takeNext(progress)
+	if s.pruner != nil && s.pruner.KeepsReserve() {
+		b.Keep = new(s.needed(progress.Kept))
+	}
 	s.committing = b
 	if b.trickle() {
 		// If its wait for the last commit counted, a slow disk would be Busy for as long as the chain grows.

@@ -132,6 +132,11 @@ func (c compacting) Compact(keep blockstore.Retention) error {
 	return c.Store.Compact(keep)
 }
 
+type needsAll struct{}
+
+func (needsAll) ReplayFloor() uint64 { return 0 }
+func (needsAll) KeepsReserve() bool  { return false }
+
 func TestMarksAloneGiveTheStoreItsUpkeep(t *testing.T) {
 	calls := 0
 	p := stagetest.New(t, stagetest.Config{Store: func(s storage.Store) storage.Store { return compacting{s, &calls} }})
@@ -140,7 +145,8 @@ func TestMarksAloneGiveTheStoreItsUpkeep(t *testing.T) {
 		p.Saver.Put(nil, blockstore.Put{Header: h, Parts: blockstore.Final})
 	}
 	p.Offer()
-	p.Saver.Compact(func() uint64 { return 0 })
+	p.Saver.PruneWith(needsAll{})
+	p.Saver.Compact()
 	p.Pass(0)
 	if calls == 0 {
 		t.Fatal("the store was not compacted")

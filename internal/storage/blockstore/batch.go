@@ -54,6 +54,8 @@ type Batch struct {
 	Discards []chain.Ref // blocks that finality has ruled out, removed after the Puts
 	Pardons  []chain.Ref // blocks whose Invalid marks are removed, after the Puts
 	Progress *Progress   // replaces the last, unless nil
+	// Keep, unless nil, has the batch leave a reserve of the disk free. To that end the store may first prune all that it does not name.
+	Keep *Retention
 }
 
 // Retention says which bodies and diffs are still needed. Headers always are.
