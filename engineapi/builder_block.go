@@ -20,6 +20,9 @@ import (
 // poolLag is how long a client's pool is given to see a new head. It does so by itself, and no call says when.
 const poolLag = 100 * time.Millisecond
 
+// headerBytes is about what a block takes beside its transactions. If it takes more, it is built again.
+const headerBytes = 1 << 10
+
 // body is a Tessel block's transactions: an Ethereum block in RLP, and then its execution requests.
 type body []chain.Bytes
 
@@ -74,12 +77,8 @@ func (b *builder) timeAt(ctx context.Context) (time.Time, error) {
 func (b *builder) build(ctx context.Context, due, now uint64, feeRecipient common.Address) (body, error) {
 	attributes := engine.PayloadAttributes{Timestamp: min(due, now), SuggestedFeeRecipient: feeRecipient, Withdrawals: []*types.Withdrawal{}, BeaconRoot: new(common.Hash)}
 	rand.Read(attributes.Random[:])
-	built, err := b.requeue.Build(ctx, b.at.hash, attributes, chain.MaxPayloadBytes)
-	trial := trial{b.public, b.at.hash, attributes}
-	if err == nil && built == nil {
-		trial.attributes.Timestamp = now
-		built, err = trial.buildOf(ctx, nil)
-	}
+	trial := &trial{client: b.public, parent: b.at.hash, attributes: attributes}
+	built, err := b.requeue.build(ctx, trial, now, chain.MaxPayloadBytes-headerBytes)
 	for err == nil {
 		var items body
 		if items, err = bodyOf(built, attributes.BeaconRoot); err != nil {
@@ -94,7 +93,7 @@ func (b *builder) build(ctx context.Context, due, now uint64, feeRecipient commo
 	return nil, err
 }
 
-// withoutLast leaves out at least so many bytes. What comes before them executes as it did, and they stay in the pool.
+// withoutLast leaves out at least so many bytes. What comes before them executes as it did, and they stay kept.
 func withoutLast(transactions [][]byte, bytes int) []hexutil.Bytes {
 	kept := []hexutil.Bytes{}
 	for _, raw := range slices.Backward(transactions) {

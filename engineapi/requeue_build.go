@@ -3,262 +3,139 @@ package engineapi
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"maps"
+	"math/big"
 	"slices"
-	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/beacon/engine"
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
-	"github.com/ethereum/go-ethereum/rpc"
 )
 
-// maxDropped is how many transactions one block may find that it cannot execute. Each takes up to a dozen trial builds.
-const maxDropped = 16
+// feeFloor is the base fee at which an empty block no longer lowers that, since EIP-1559 rounds down.
+var feeFloor = big.NewInt(params.DefaultBaseFeeChangeDenominator - 1)
 
-// backlog is the saved transactions that may still need a block.
-type backlog struct {
-	mu     sync.Mutex
-	order  []*removedTransaction // those of blocks, with one for each slot
-	bySlot map[slot]*removedTransaction
-	pooled []*removedTransaction     // those of pools, by nonce, in every version
-	last   map[common.Address]uint64 // each sender's highest nonce in either
-}
-
-type removedTransaction struct {
-	transaction
-	raw hexutil.Bytes
-}
-
-// newBacklog takes each slot's version from the latest branch. It leaves out what no sender has signed,
-// and blob transactions, whose blobs are in no block.
-func newBacklog(saved removedBlocks) *backlog {
-	b := &backlog{bySlot: map[slot]*removedTransaction{}}
-	seen := map[common.Hash]bool{}
-	for _, block := range saved.parentsFirst() {
-		if seen[block.ID.Hash] { // which spares checking its signatures again
-			continue
-		}
-		seen[block.ID.Hash] = true
-		for _, raw := range block.Transactions {
-			if t, ok := decodeTransaction(raw); !ok || b.bySlot[t.slot] != nil {
-				continue
-			} else if block.ID.Source == fromPool {
-				b.pooled = append(b.pooled, &removedTransaction{t, raw})
-			} else {
-				b.bySlot[t.slot] = &removedTransaction{t, raw}
-				b.order = append(b.order, b.bySlot[t.slot])
-			}
-		}
-	}
-	slices.SortStableFunc(b.pooled, func(x, y *removedTransaction) int { return cmp.Compare(x.nonce, y.nonce) })
-	b.remove(func(t *removedTransaction) bool { return t.Type() == types.BlobTxType })
-	return b
-}
-
-func (b *backlog) isEmpty() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return len(b.last) == 0
-}
-
-func (b *backlog) lastOf(sender common.Address) (nonce uint64, ok bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	nonce, ok = b.last[sender]
-	return nonce, ok
-}
-
-func (b *backlog) ofPools() []*removedTransaction {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return slices.Clone(b.pooled)
-}
-
-func (b *backlog) at(s slot) *removedTransaction {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.bySlot[s]
-}
-
-func (b *backlog) remove(gone func(*removedTransaction) bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.order = slices.DeleteFunc(b.order, func(t *removedTransaction) bool {
-		if gone(t) {
-			delete(b.bySlot, t.slot)
-		}
-		return b.bySlot[t.slot] == nil
-	})
-	b.pooled, b.last = slices.DeleteFunc(b.pooled, gone), map[common.Address]uint64{}
-	for _, t := range slices.Concat(b.order, b.pooled) {
-		b.last[t.sender] = max(b.last[t.sender], t.nonce)
-	}
-}
-
-// first returns up to so many, which after the first have so many bytes at most.
-func (b *backlog) first(count, bytes int) (some []*removedTransaction) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, t := range b.order {
-		if bytes -= len(t.raw); len(some) > 0 && (bytes < 0 || len(some) >= count) {
-			break
-		}
-		some = append(some, t)
-	}
-	return some
-}
-
-// Build has the client build the next block from removed transactions, with at most so many bytes of them. It does not
-// move the client's head, which must be the parent, and which its pool must have seen. After those of blocks come
-// those that were in the pool. The result is nil if none waits: then build from the pool.
+// Build has the client build the next block, with at most so many bytes of transactions. It does not move the
+// client's head, which must be the parent, and which its pool should have seen. While any removed transaction waits, it takes only those.
 //
-// A block ends before a transaction that lacks room, or that bids less than the base fee. So it may be empty, which lowers that fee.
-// A transaction that cannot be executed for any other reason is dropped, with its sender's later ones.
+// Such a block ends before one that lacks room, or that bids less than the base fee. So it may be empty, which lowers that fee.
+// One that cannot be executed for any other reason is dropped, with its sender's later ones.
 func (q *Requeue) Build(ctx context.Context, parent common.Hash, attributes engine.PayloadAttributes, maxBytes int) (*engine.ExecutionPayloadEnvelope, error) {
-	if err := q.Gather(ctx); err != nil {
+	return q.build(ctx, &trial{client: q.client, parent: parent, attributes: attributes}, attributes.Timestamp, maxBytes)
+}
+
+// build gives the trial another timestamp if no removed transaction waits.
+func (q *Requeue) build(ctx context.Context, t *trial, otherwise uint64, maxBytes int) (*engine.ExecutionPayloadEnvelope, error) {
+	if err := cmp.Or(q.Gather(ctx), q.shareDrops(ctx)); err != nil {
 		return nil, err
 	}
 	waiting := q.backlog()
-	if waiting.isEmpty() {
-		q.tendSoon()
-		return nil, nil
+	for t.began = time.Now(); !waiting.isEmpty(); {
+		if built, err := q.buildRemoved(ctx, t, waiting, maxBytes); built != nil || err != nil {
+			return built, err
+		}
 	}
-	trial := trial{q.client, parent, attributes}
-	built, err := trial.build(ctx, nil)
+	q.keepPools(waiting)
+	defer q.tendSoon(waiting)
+	t.attributes.Timestamp = otherwise
+	return q.buildWaiting(ctx, t, maxBytes)
+}
+
+// buildRemoved returns nil if it has only taken transactions off the backlog, and there is time for more.
+func (q *Requeue) buildRemoved(ctx context.Context, t *trial, waiting *backlog, maxBytes int) (*engine.ExecutionPayloadEnvelope, error) {
+	term := q.lead().Term
+	built, err := t.build(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
-	for dropped := 0; dropped < maxDropped; dropped++ {
-		some, err := trial.candidates(ctx, waiting, built.ExecutionPayload, maxBytes)
-		if err != nil {
-			return nil, err
-		} else if some == nil {
-			return q.returnToPool(ctx, waiting, trial, built.ExecutionPayload, maxBytes)
-		}
-		var refusal error
-		if built, refusal, err = trial.longest(ctx, some); err != nil || refusal == nil {
-			return built, err
-		}
-		block := built.ExecutionPayload
-		next := some[len(block.Transactions)]
-		lacksRoom := len(block.Transactions) > 0 && next.Gas() > block.GasLimit-block.GasUsed
-		if lacksRoom || next.GasFeeCapIntCmp(block.BaseFeePerGas) < 0 {
-			break
-		}
-		q.cfg.Log.Warn("dropping a removed transaction, and its sender's later ones", "hash", next.Hash(), "error", refusal)
-		waiting.remove(func(t *removedTransaction) bool { return t.sender == next.sender && t.nonce >= next.nonce })
+	empty := built.ExecutionPayload
+	some, err := q.candidates(ctx, waiting, empty, maxBytes)
+	if err != nil || len(some) == 0 {
+		return nil, err
+	}
+	var drops drops
+	if some, err = q.withoutFirstUnfit(ctx, some, empty.BaseFeePerGas, &drops); err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(some, func(each transaction) bool { return each.GasFeeCapIntCmp(empty.BaseFeePerGas) < 0 }); i >= 0 {
+		some = some[:i]
+	}
+	if waiting.has(bidsUnderFloor) { // so a fee that has risen would never fall back to its bid
+		some = withinGas(some, empty.GasLimit/params.DefaultElasticityMultiplier)
+	}
+	if built, err = t.longest(ctx, some, empty.GasLimit, drops.add); err != nil {
+		return nil, err
+	} else if len(drops.first) == 0 {
+		return built, nil
+	} else if err := q.drop(ctx, term, waiting, drops); err != nil {
+		return nil, err
+	} else if len(built.ExecutionPayload.Transactions) == 0 && time.Since(t.began) < trialTime {
+		return nil, nil
 	}
 	return built, nil
 }
 
-// returnToPool leaves it to the pool to choose between versions, and to hold those that cannot go in yet.
-// It builds blocks of the others until none is left. Their senders wait for that, since the standbys' pools may lack them.
-func (q *Requeue) returnToPool(ctx context.Context, waiting *backlog, trial trial, block *engine.ExecutableData, maxBytes int) (*engine.ExecutionPayloadEnvelope, error) {
-	pooled := waiting.ofPools()
-	nonces, err := q.client.noncesOf(ctx, pooled)
-	if err != nil {
-		return nil, err
-	}
-	var raws [][]byte
-	for _, t := range pooled {
-		if t.nonce >= nonces[t.sender] {
-			raws = append(raws, t.raw)
-		}
-	}
-	if err := q.fillPool(ctx, raws); err != nil {
-		return nil, err
-	}
-	held, err := q.heldInPool(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var next []*removedTransaction
-	for _, t := range pooled {
-		if held[string(t.raw)] && t.nonce == nonces[t.sender] && t.GasFeeCapIntCmp(block.BaseFeePerGas) >= 0 && len(t.raw) <= maxBytes {
-			next, nonces[t.sender], maxBytes = append(next, t), t.nonce+1, maxBytes-len(t.raw)
-		}
-	}
-	built, _, err := trial.longest(ctx, next)
-	if err != nil || len(built.ExecutionPayload.Transactions) > 0 {
-		return built, err
-	}
-	waiting.remove(func(*removedTransaction) bool { return true })
-	return nil, nil
-}
+func bidsUnderFloor(t transaction) bool { return t.GasFeeCapIntCmp(feeFloor) < 0 }
 
-// noncesOf gives the nonce that each sender has at the client's head.
-func (e Engine) noncesOf(ctx context.Context, some []*removedTransaction) (map[common.Address]uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	nonces := map[common.Address]uint64{}
-	for _, t := range some {
-		nonces[t.sender] = 0
-	}
-	for senders := range slices.Chunk(slices.Collect(maps.Keys(nonces)), maxBatchCount) {
-		batch, answers := make([]rpc.BatchElem, len(senders)), make([]hexutil.Uint64, len(senders))
-		for i, sender := range senders {
-			batch[i] = rpc.BatchElem{Method: nonceMethod, Args: []any{sender, rpc.LatestBlockNumber}, Result: &answers[i]}
-		}
-		err := e.rpc.BatchCallContext(ctx, batch)
-		for i, sender := range senders {
-			nonces[sender], err = uint64(answers[i]), cmp.Or(err, batch[i].Error)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("asking the execution client for nonces: %w", err)
+// withinGas gives the first transaction, and as many more as cannot use over so much gas together.
+func withinGas(some []transaction, gas uint64) []transaction {
+	sum := uint64(0)
+	for i, t := range some {
+		if sum += t.Gas(); i > 0 && sum > gas {
+			return some[:i]
 		}
 	}
-	return nonces, nil
-}
-
-// trial builds blocks on one parent, of just the transactions that it is given.
-type trial struct {
-	client     Engine
-	parent     common.Hash
-	attributes engine.PayloadAttributes
-}
-
-func (t trial) build(ctx context.Context, transactions []*removedTransaction) (*engine.ExecutionPayloadEnvelope, error) {
-	raws := []hexutil.Bytes{}
-	for _, each := range transactions {
-		raws = append(raws, each.raw)
-	}
-	return t.buildOf(ctx, raws)
-}
-
-// buildOf takes the client's pool for nil.
-func (t trial) buildOf(ctx context.Context, raws []hexutil.Bytes) (built *engine.ExecutionPayloadEnvelope, _ error) {
-	err := t.client.call(ctx, &built, "testing_buildBlockV1", t.parent, t.attributes, raws, nil)
-	return built, err
-}
-
-// longest builds as many of some transactions as the client will, and says why it refuses the next. The client does not say which that is.
-func (t trial) longest(ctx context.Context, some []*removedTransaction) (built *engine.ExecutionPayloadEnvelope, refusal, _ error) {
-	for good, bad, count := -1, len(some)+1, len(some); bad-good > 1; count = (good + bad) / 2 {
-		tried, err := t.build(ctx, some[:count])
-		if isRefusal(err) && count > 0 {
-			bad, refusal = count, err
-		} else if err != nil {
-			return nil, nil, err
-		} else {
-			good, built = count, tried
-		}
-	}
-	return built, refusal, nil
+	return some
 }
 
 // candidates returns as many of a backlog's first as might fit in a block. It removes those whose nonces the parent's chain has spent.
-func (t trial) candidates(ctx context.Context, waiting *backlog, block *engine.ExecutableData, maxBytes int) ([]*removedTransaction, error) {
+func (q *Requeue) candidates(ctx context.Context, waiting *backlog, block *engine.ExecutableData, maxBytes int) ([]transaction, error) {
 	for {
 		some := waiting.first(int(block.GasLimit/params.TxGas), maxBytes)
-		nonces, err := t.client.noncesOf(ctx, some)
-		isSpent := func(each *removedTransaction) bool { return each.nonce < nonces[each.sender] }
+		nonces, err := q.client.noncesOf(ctx, sendersOf(some))
+		isSpent := func(each transaction) bool { return each.nonce < nonces[each.sender] }
 		if err != nil || !slices.ContainsFunc(some, isSpent) {
 			return some, err
 		}
 		waiting.remove(isSpent)
+	}
+}
+
+// withoutFirstUnfit drops transactions from the front for as long as the parent shows that they cannot be executed. That needs no trial.
+func (q *Requeue) withoutFirstUnfit(ctx context.Context, some []transaction, baseFee *big.Int, drops *drops) ([]transaction, error) {
+	balances := map[common.Address]*big.Int{}
+	for i, t := range some {
+		if balances[t.sender] == nil {
+			var err error
+			if balances, err = q.client.balancesOf(ctx, sendersOf(some[i:min(len(some), 2*i+1)])); err != nil {
+				return nil, err
+			}
+		}
+		switch {
+		case drops.covers(t):
+		case t.Cost().Cmp(balances[t.sender]) > 0:
+			drops.add(t, errLacksFunds)
+		case bidsUnderFloor(t) && t.GasFeeCapIntCmp(baseFee) < 0:
+			drops.add(t, errUnderFloor)
+		default:
+			return slices.DeleteFunc(some[i:], drops.covers), nil
+		}
+	}
+	return nil, nil
+}
+
+// keepPools keeps again what waited at a reorg, in case the signer has restarted since.
+func (q *Requeue) keepPools(waiting *backlog) {
+	pools := waiting.takePools()
+	if len(pools) == 0 {
+		return
+	}
+	isDropped := q.snapshot().dropped()
+	for _, pool := range pools {
+		for _, raw := range pool.Transactions {
+			if t, err := q.decodeUnlessKept(raw); err == nil && !isDropped(pool.ID.Hash, t.slot) {
+				q.kept.add(&keptEntry{transaction: t, since: time.Now()}, false)
+			}
+		}
 	}
 }

@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/tessel-network/tessel/internal/util/durable"
@@ -21,17 +24,23 @@ import (
 const (
 	// removedFormat begins the file. A removedFile follows in RLP, and then the SHA-256 of both.
 	removedFormat = "tessel removed transactions 1\n"
-	// keptBlocks is how far finality must pass the top of a removed branch before that is forgotten. Its transactions are
-	// packed at least as tightly as they were, so by then they have long been offered.
-	keptBlocks = 1024
+	// untilDone is the KeptUntil of every new entry. Only a record of source ofDone ends it.
+	untilDone = math.MaxUint64
 )
 
-// source says where transactions were at a reorg. Those of any block come before those of a pool.
+// source says where an entry's transactions were at a reorg, or what kind of record it is.
+//
+// A record has the form of a block, so that a member of an earlier release saves it and passes it on. In place of
+// transactions it lists the hashes of saved blocks. One of source ofDrops also lists slots, each a sender and 8 bytes.
 type source uint8
 
 const (
 	fromBlock source = iota
 	fromPool
+	// ofDrops says that those blocks' transactions in those slots, and their senders' later ones, are dropped.
+	ofDrops
+	// ofDone says that nothing in those blocks waits any more. It is kept for good, since a member may bring them back at any time.
+	ofDone
 )
 
 // removedID orders removed blocks. Each reorg has a higher Branch than those before it.
@@ -48,33 +57,96 @@ func (a removedID) compare(b removedID) int {
 
 type removedBlock struct {
 	ID           removedID
-	KeptUntil    uint64 // is final
+	KeptUntil    uint64 // is final; an earlier release set that 1,024 blocks above the branch
 	Transactions [][]byte
 }
 
 // removedBlocks are never changed in place. Those that a Requeue has saved are in the order of their IDs.
 type removedBlocks []removedBlock
 
-// nextBranch numbers newly removed blocks. They outlast all earlier ones, so no payment outlasts its cancellation.
+// nextBranch numbers newly removed blocks.
 func (saved removedBlocks) nextBranch(blocks removedBlocks) removedBlocks {
-	var branch, until uint64
-	for _, b := range slices.Concat(saved, blocks) {
-		branch, until = max(branch, b.ID.Branch+1), max(until, b.KeptUntil, b.ID.Number+keptBlocks)
-	}
-	blocks = slices.Clone(blocks)
+	blocks, branch := slices.Clone(blocks), saved.latestBranch()+1
 	for i := range blocks {
-		blocks[i].ID.Branch, blocks[i].KeptUntil = branch, until
+		blocks[i].ID.Branch, blocks[i].KeptUntil = branch, untilDone
 	}
 	return blocks
 }
 
-// inLatestBranch is nextBranch for a pool whose blocks are saved already. Only some members may have such a pool, and their numbers must agree.
-func (saved removedBlocks) inLatestBranch(pool removedBlocks) removedBlocks {
-	pool = saved.nextBranch(pool)
-	for i := range pool {
-		pool[i].ID.Branch--
+func (saved removedBlocks) latestBranch() (branch uint64) {
+	for _, b := range saved {
+		branch = max(branch, b.ID.Branch)
 	}
-	return pool
+	return branch
+}
+
+func (saved removedBlocks) newRecord(kind source, items [][]byte) removedBlocks {
+	return removedBlocks{{removedID{Source: kind, Branch: saved.latestBranch(), Hash: crypto.Keccak256Hash(items...)}, untilDone, items}}
+}
+
+func (b removedBlock) isRecord() bool { return b.ID.Source >= ofDrops }
+
+func (s slot) encode() []byte { return binary.BigEndian.AppendUint64(s.sender.Bytes(), s.nonce) }
+
+// listed gives what a record names.
+func (b removedBlock) listed() (blocks []common.Hash, slots []slot) {
+	for _, item := range b.Transactions {
+		if len(item) == common.HashLength {
+			blocks = append(blocks, common.Hash(item))
+		} else if len(item) == common.AddressLength+8 {
+			slots = append(slots, slot{common.Address(item), binary.BigEndian.Uint64(item[common.AddressLength:])})
+		}
+	}
+	return blocks, slots
+}
+
+func (saved removedBlocks) done() map[common.Hash]bool {
+	done := map[common.Hash]bool{}
+	for _, b := range saved {
+		if b.ID.Source == ofDone {
+			blocks, _ := b.listed()
+			for _, hash := range blocks {
+				done[hash] = true
+			}
+		}
+	}
+	return done
+}
+
+// withoutDone leaves out the blocks that are done, and the drops that name no others.
+func (saved removedBlocks) withoutDone() removedBlocks {
+	done := saved.done()
+	return slices.DeleteFunc(slices.Clone(saved), func(b removedBlock) bool {
+		if b.ID.Source != ofDrops {
+			return !b.isRecord() && done[b.ID.Hash]
+		}
+		blocks, _ := b.listed()
+		return !slices.ContainsFunc(blocks, func(hash common.Hash) bool { return !done[hash] })
+	})
+}
+
+// dropped returns a test of whether a block's transaction in a slot has been dropped.
+func (saved removedBlocks) dropped() func(block common.Hash, s slot) bool {
+	type drop struct {
+		blocks map[common.Hash]bool
+		from   uint64
+	}
+	bySender := map[common.Address][]drop{}
+	for _, b := range saved {
+		if b.ID.Source == ofDrops {
+			hashes, slots := b.listed()
+			blocks := map[common.Hash]bool{}
+			for _, hash := range hashes {
+				blocks[hash] = true
+			}
+			for _, s := range slots {
+				bySender[s.sender] = append(bySender[s.sender], drop{blocks, s.nonce})
+			}
+		}
+	}
+	return func(block common.Hash, s slot) bool {
+		return slices.ContainsFunc(bySender[s.sender], func(d drop) bool { return s.nonce >= d.from && d.blocks[block] })
+	}
 }
 
 // parentsFirst repeats before each branch those of its ancestors that only earlier branches have. An unwind that
@@ -103,7 +175,7 @@ func (saved removedBlocks) belowLatest(chain removedBlocks) (below removedBlocks
 	for _, lowest := range saved {
 		if i := slices.IndexFunc(chain, func(b removedBlock) bool { return b.ID.Hash == lowest.ID.Hash }); i >= 0 {
 			for _, b := range chain[:i] {
-				b.ID.Branch, b.KeptUntil = lowest.ID.Branch, lowest.KeptUntil
+				b.ID.Branch, b.KeptUntil = lowest.ID.Branch, untilDone
 				below = append(below, b)
 			}
 			break

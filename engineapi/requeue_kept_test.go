@@ -4,6 +4,7 @@ import (
 	"crypto/ecdsa"
 	"errors"
 	"log/slog"
+	"math"
 	"math/big"
 	"path/filepath"
 	"slices"
@@ -22,12 +23,17 @@ import (
 // forgetfulPool answers for every transaction, and holds none. Its base fee is 10.
 type forgetfulPool struct {
 	next    uint64 // every account's nonce
+	balance int64
 	refusal error
 	offered []uint64 // nonces
 }
 
 func (p *forgetfulPool) GetTransactionCount(common.Address, string) hexutil.Uint64 {
 	return hexutil.Uint64(p.next)
+}
+
+func (p *forgetfulPool) GetBalance(common.Address, string) *hexutil.Big {
+	return (*hexutil.Big)(big.NewInt(p.balance))
 }
 
 func (p *forgetfulPool) GetHeaderByNumber(string) any {
@@ -60,7 +66,7 @@ func newKeptRig(t *testing.T) *keptRig {
 }
 
 func (r *keptRig) send(nonce uint64, fee int64, bytes int) error {
-	raw, _ := types.MustSignNewTx(r.key, types.HomesteadSigner{}, &types.LegacyTx{Nonce: nonce, GasPrice: big.NewInt(fee), Data: make([]byte, bytes)}).MarshalBinary()
+	raw, _ := types.MustSignNewTx(r.key, types.HomesteadSigner{}, &types.LegacyTx{Nonce: nonce, Gas: 1, GasPrice: big.NewInt(fee), Data: make([]byte, bytes)}).MarshalBinary()
 	return r.Accept(r.Context(), raw)
 }
 
@@ -76,7 +82,7 @@ func (r *keptRig) accept(nonces ...uint64) {
 func (r *keptRig) wantOffered(after time.Duration, nonces ...uint64) {
 	r.Helper()
 	r.pool.offered = nil
-	if err := r.tend(r.Context(), time.Now().Add(after)); err != nil || !slices.Equal(r.pool.offered, nonces) {
+	if err := r.tend(r.Context(), look{now: time.Now().Add(after), done: r.backlog()}); err != nil || !slices.Equal(r.pool.offered, nonces) {
 		r.Fatalf("the pool was offered %v, and not %v: %v", r.pool.offered, nonces, err)
 	}
 }
@@ -91,7 +97,7 @@ func TestAnAcceptedTransactionIsOfferedAgainUntilItsNonceIsSpent(t *testing.T) {
 	r.wantOffered(overdueAfter, 1, 2)
 	r.wantOffered(overdueAfter, 1, 2)
 	r.pool.next = 3
-	if r.wantOffered(overdueAfter); r.kept.used() != 0 {
+	if r.wantOffered(overdueAfter); len(r.kept.raws()) != 0 {
 		t.Fatal("spent transactions still take room")
 	}
 }
@@ -99,34 +105,72 @@ func TestAnAcceptedTransactionIsOfferedAgainUntilItsNonceIsSpent(t *testing.T) {
 func TestATransactionIsGivenUpWhenItCannotBePaidForOrHasWaitedTooLong(t *testing.T) {
 	r := newKeptRig(t)
 	r.accept(0, 1, 5)
-	r.pool.refusal = errors.New(lacksFunds)
-	r.wantOffered(overdueAfter, 0, 1)
-	if r.wantOffered(keptFor - time.Hour); len(r.kept.all()) != 1 {
-		t.Fatalf("%d are kept, and not just the one behind a gap", len(r.kept.all()))
+	r.pool.refusal, r.pool.balance = errors.New(lacksFunds), 10
+	if r.wantOffered(overdueAfter, 0, 1); len(r.kept.raws()) != 3 {
+		t.Fatal("it was given up on the word of a pool that is behind the state")
 	}
-	if r.wantOffered(keptFor + time.Second); r.kept.used() != 0 {
+	r.pool.balance = 9
+	if r.wantOffered(overdueAfter, 0, 1); len(r.kept.raws()) != 0 {
+		t.Fatalf("%d are kept", len(r.kept.raws()))
+	}
+	r.pool.refusal = nil
+	r.accept(5)
+	if r.wantOffered(keptFor - time.Hour); len(r.kept.raws()) != 1 {
+		t.Fatal("one behind a gap is not kept")
+	}
+	if r.wantOffered(keptFor + time.Second); len(r.kept.raws()) != 0 {
 		t.Fatal("it is kept for ever")
 	}
 }
 
+// fill has a new sender send transactions of 1 MiB, until there is no room. It returns how many were accepted.
+func (r *keptRig) fill(from uint64, fee int64) (accepted uint64) {
+	r.key, _ = crypto.GenerateKey()
+	for ; accepted < 100; accepted++ {
+		if err := r.send(from+accepted, fee, 1<<20); errors.Is(err, api.ErrNotLive) {
+			break
+		} else if err != nil {
+			r.Fatal(err)
+		}
+	}
+	return accepted
+}
+
 func TestTransactionsThatNoBlockCanTakeLeaveRoomForTheOthers(t *testing.T) {
 	r := newKeptRig(t)
-	fill := func(from uint64) (accepted uint64) {
-		for ; accepted < 100; accepted++ {
-			if err := r.send(from+accepted, 10, 1<<20); errors.Is(err, api.ErrNotLive) {
-				break
-			} else if err != nil {
-				t.Fatal(err)
-			}
+	for _, want := range []uint64{8, 8, 8, 8, 0} {
+		if gapped := r.fill(1000, 1e9); gapped != want {
+			t.Fatalf("%d MiB of a sender were accepted behind a gap, and not %d", gapped, want)
 		}
-		return accepted
 	}
-	if gapped := fill(1000); gapped != 32 {
-		t.Fatalf("%d MiB were accepted behind a gap", gapped)
-	} else if err := r.send(0, 9, 0); !errors.Is(err, api.ErrNotLive) {
+	if err := r.send(0, 9, 0); !errors.Is(err, api.ErrNotLive) {
 		t.Fatalf("one under the base fee got %v", err)
-	} else if ready := fill(0); ready != 32 {
+	} else if ready := r.fill(0, math.MaxInt64); ready != 32 {
 		t.Fatalf("%d MiB were accepted in order", ready)
+	}
+}
+
+func TestABidThatPaysGetsInThoughCheaperOnesHaveTakenAllThatTheyCan(t *testing.T) {
+	r := newKeptRig(t)
+	for _, fee := range []int64{10, 11, 1000, 1e6} {
+		for r.fill(0, fee) > 0 {
+		}
+	}
+	if err := r.send(0, 1e9, 0); err != nil {
+		t.Fatal("a tip of 1 gwei got", err)
+	}
+}
+
+func TestAReplacementNeedsNoRoomButMustOutbidWhatIsKept(t *testing.T) {
+	r := newKeptRig(t)
+	sender := r.key
+	r.accept(7)
+	r.fill(0, math.MaxInt64)
+	r.key = sender
+	if err := r.send(7, 20, 0); err != nil {
+		t.Fatal("a cancellation got", err)
+	} else if err := r.send(7, 10, 0); !says(err, outbid) {
+		t.Fatal("the cancelled payment got", err)
 	}
 }
 
@@ -134,8 +178,8 @@ func TestAFullPoolIsNoVerdictOnATransaction(t *testing.T) {
 	r := newKeptRig(t)
 	for _, words := range append(poolIsFull, outbid) {
 		r.pool.refusal = errors.New(words)
-		if err := r.send(0, 10, 0); err == nil || errors.Is(err, api.ErrNotLive) == (words == outbid) || r.kept.used() != 0 {
-			t.Errorf("%q gave %v, and %d are kept", words, err, len(r.kept.all()))
+		if err := r.send(0, 10, 0); err == nil || errors.Is(err, api.ErrNotLive) == (words == outbid) || len(r.kept.raws()) != 0 {
+			t.Errorf("%q gave %v, and %d are kept", words, err, len(r.kept.raws()))
 		}
 	}
 }

@@ -30,8 +30,14 @@ type members struct {
 	listen string
 	tls    *tls.Config
 	client *http.Client
-	others atomic.Pointer[[]group.Member] // with the addresses of this service
+	others atomic.Pointer[[]seat]
 	status atomic.Pointer[group.Status]
+}
+
+// seat is another member, with the address of this service.
+type seat struct {
+	group.Member
+	isLearner, isSilent bool
 }
 
 func newMembers(cfg group.Config) (*members, error) {
@@ -50,12 +56,16 @@ func newMembers(cfg group.Config) (*members, error) {
 		MinVersion: tls.VersionTLS13, NextProtos: []string{"h2"}, Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: cfg.Key}},
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true, VerifyConnection: m.verify, // by the key, and not by an authority
 	}
-	m.client = &http.Client{Transport: &http.Transport{TLSClientConfig: m.tls.Clone(), ForceAttemptHTTP2: true, TLSHandshakeTimeout: pingTimeout,
-		DialContext: (&net.Dialer{Timeout: pingTimeout}).DialContext, HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}}}
+	m.client = &http.Client{Transport: &http.Transport{DialTLSContext: m.dial, ForceAttemptHTTP2: true,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout}}}
 	if m.listen, err = nextPort(cmp.Or(cfg.Listen, m.self.Address)); err != nil {
 		return nil, err
 	}
-	return m, m.set(cfg.Members)
+	var all []seat
+	for _, member := range cfg.Members {
+		all = append(all, seat{Member: member})
+	}
+	return m, m.set(all)
 }
 
 func nextPort(address string) (string, error) {
@@ -67,8 +77,8 @@ func nextPort(address string) (string, error) {
 	return net.JoinHostPort(host, strconv.FormatUint(port+1, 10)), nil
 }
 
-func (m *members) set(all []group.Member) (err error) {
-	others := slices.DeleteFunc(slices.Clone(all), func(other group.Member) bool { return other.Key.Equal(m.self.Key) })
+func (m *members) set(all []seat) (err error) {
+	others := slices.DeleteFunc(slices.Clone(all), func(other seat) bool { return other.Key.Equal(m.self.Key) })
 	for i := range others {
 		if others[i].Address, err = nextPort(others[i].Address); err != nil {
 			return err
@@ -80,17 +90,43 @@ func (m *members) set(all []group.Member) (err error) {
 
 func (m *members) verify(connection tls.ConnectionState) error {
 	key := connection.PeerCertificates[0].PublicKey
-	if !slices.ContainsFunc(*m.others.Load(), func(other group.Member) bool { return other.Key.Equal(key) }) {
+	if !slices.ContainsFunc(*m.others.Load(), func(other seat) bool { return other.Key.Equal(key) }) {
 		return errors.New("the other end is no member of this group")
 	}
 	return nil
 }
 
-func (m *members) urls() (urls []string) {
+// dial takes only the member that is listed at an address, so that one machine with two names does not count twice.
+func (m *members) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	config := m.tls.Clone()
+	config.VerifyConnection = func(connection tls.ConnectionState) error {
+		key := connection.PeerCertificates[0].PublicKey
+		if m.urlsOf(func(other seat) bool { return other.Address == address && other.Key.Equal(key) }) == nil {
+			return errors.New("the other end is not the member that is listed at its address")
+		}
+		return nil
+	}
+	return (&tls.Dialer{NetDialer: &net.Dialer{Timeout: 2 * pingTimeout}, Config: config}).DialContext(ctx, network, address)
+}
+
+func (m *members) urlsOf(such func(seat) bool) (urls []string) {
 	for _, other := range *m.others.Load() {
-		urls = append(urls, "https://"+other.Address)
+		if such(other) {
+			urls = append(urls, "https://"+other.Address)
+		}
 	}
 	return urls
+}
+
+func (m *members) urls() []string { return m.urlsOf(func(seat) bool { return true }) }
+
+func (m *members) voters() []string {
+	return m.urlsOf(func(other seat) bool { return !other.isLearner })
+}
+
+// answering gives the voters that the group hears from.
+func (m *members) answering() []string {
+	return m.urlsOf(func(other seat) bool { return !other.isLearner && !other.isSilent })
 }
 
 // watch keeps the list and the status current. A member that has yet to catch up may have an old list, or none.
@@ -101,9 +137,10 @@ func (m *members) watch(ctx context.Context, g *group.Group) {
 			continue // the sequencer reports a member that has stopped
 		}
 		m.status.Store(&status)
-		all := make([]group.Member, len(status.Members))
+		all := make([]seat, len(status.Members))
 		for i, listed := range status.Members {
 			err = errors.Join(err, all[i].UnmarshalText([]byte(listed.ID+"@"+listed.Address)))
+			all[i].isLearner, all[i].isSilent = !listed.Voter, listed.State == group.Silent
 		}
 		if err == nil && m.votes() == nil {
 			_ = m.set(all) // a member with such a port could not have started

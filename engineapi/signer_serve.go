@@ -26,9 +26,8 @@ import (
 
 const (
 	socketName, unwindPath = "signer.sock", "/unwind/"
-	// copyLag is by how many blocks a standby's client may trail, and still count as holding a transaction.
-	// One that is further behind judges by old balances.
-	copyLag = 2
+	// readyLag is by how many blocks a standby's client may trail, and still be ready.
+	readyLag = 2
 )
 
 var errNotLeading = api.ErrNotLive.With("this signer does not lead, or its execution client is not at the head")
@@ -50,7 +49,6 @@ func (s *Signer) serve() error {
 	mux := s.unwindHandler(s.unwindHere)
 	if s.builder != nil {
 		mux.Handle("/", s.builder.requeue)
-		mux.HandleFunc(transactionPath, s.takeCopy)
 	}
 	s.serveOn(tls.NewListener(listener, s.members.tls), mux)
 	return nil
@@ -64,16 +62,17 @@ func (s *Signer) serveOn(listener net.Listener, handler http.Handler) {
 
 func (s *Signer) isNearTip() bool {
 	reached, tip := s.builder.reached.Load(), s.member.Journal().State().Base
-	return reached != 0 && (tip == nil || tip.Height < reached+copyLag)
+	return reached != 0 && (tip == nil || tip.Height < reached+readyLag)
 }
 
-func (s *Signer) takeCopy(w http.ResponseWriter, r *http.Request) {
-	if !s.isNearTip() || !s.builder.moving.TryRLock() {
-		http.Error(w, "its execution client is not at the head", http.StatusServiceUnavailable)
-		return
+// isOnChain is false while the client has yet to follow an unwind.
+func (s *Signer) isOnChain() bool {
+	if !s.builder.moving.TryRLock() {
+		return false
 	}
 	defer s.builder.moving.RUnlock()
-	s.builder.requeue.ServeHTTP(w, r)
+	reached, tip := s.builder.reached.Load(), s.member.Journal().State().Base
+	return reached != 0 && (tip == nil || reached <= tip.Height+1)
 }
 
 // Inbox takes the transactions that nodes forward. It is for a signer that builds.
@@ -93,7 +92,7 @@ func (s *Signer) accept(ctx context.Context, raw []byte) (err error) {
 	}
 	defer s.builder.moving.RUnlock()
 	err = s.builder.requeue.Accept(ctx, raw)
-	if _, ours := errors.AsType[*api.Error](err); err == nil || ours || err == errNonceTaken || isRefusal(err) {
+	if _, ours := errors.AsType[*api.Error](err); err == nil || ours || isRefusal(err) {
 		return err
 	} else if errors.Is(err, syscall.ECONNREFUSED) {
 		return errClientDown
@@ -111,8 +110,10 @@ func (s *Signer) Ready() error {
 			return errors.New(reason)
 		} else if s.members.status.Load().Leader == "" {
 			return errors.New("the group has no leader")
-		} else if s.builder != nil && (!s.isNearTip() || s.refilled.Load() != s.builder.poolsLost.Load()) {
-			return errors.New("the execution client is not at the head, or has yet to get the other members' transactions")
+		} else if s.builder != nil && !s.isNearTip() {
+			return errors.New("the execution client is not at the head")
+		} else if s.builder != nil && !s.heardAll.Load() && !s.builder.requeue.hasHeard(s.members.answering()) {
+			return errors.New("this member has yet to get the other members' transactions; check that the port after the group's is open")
 		} else if !lead.Mine {
 			return nil
 		}

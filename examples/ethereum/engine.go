@@ -66,7 +66,7 @@ func newEngine(dir string, genesis *core.Genesis, key *ecdsa.PrivateKey) (_ *eng
 	config.Genesis = genesis
 	config.SyncMode = ethconfig.FullSync
 	config.Miner.GasCeil = genesis.GasLimit
-	config.TxPool.NoLocals = true // or a cancelled payment would return to the pool after a reorg
+	config.TxPool.NoLocals = true // the Requeue does the keeping
 	config.VMTrace = tracer
 	backend, err := eth.New(e.stack, &config)
 	if err != nil {
@@ -128,28 +128,12 @@ func (e *engine) buildNext(ctx context.Context, from *engineapi.Requeue) (*types
 	built, err := from.Build(ctx, parent.Hash(), attributes, chain.MaxPayloadBytes) // gasLimit leaves room for the diff
 	if err != nil {
 		return nil, err
-	} else if built == nil {
-		return e.buildFromPool()
 	}
 	block, err := beacon.ExecutableDataToBlock(*built.ExecutionPayload, nil, attributes.BeaconRoot, built.Requests)
 	if err == nil {
 		_, err = e.chain.InsertChain(types.Blocks{block})
 	}
 	return block, err
-}
-
-func (e *engine) buildFromPool() (*types.Block, error) {
-	// A beacon remembers the time of its last block, and would not know of those that were imported since.
-	simulated, err := catalyst.NewSimulatedBeacon(0, common.Address{}, e.backend)
-	if err != nil {
-		return nil, err
-	}
-	parent := e.chain.CurrentBlock().Hash()
-	block := e.chain.GetBlockByHash(simulated.Commit())
-	if block.ParentHash() != parent {
-		return nil, errors.New("go-ethereum built no block; its log says why")
-	}
-	return block, nil
 }
 
 // insert executes a block that another signer's engine has built, as a new head.
@@ -178,7 +162,7 @@ func (e *engine) rewind(number, committed uint64) error {
 			uncommitted = append(uncommitted, later...)
 		}
 	}
-	// The beacon calls every 32nd block final, and those up to it are soon frozen. Only SetHead takes them back.
+	// Only SetHead takes back blocks that go-ethereum has frozen.
 	err := errors.Join(e.chain.SetHead(number), e.backend.TxPool().Sync())
 	e.chain.SetFinalized(e.chain.Genesis().Header()) // since SetHead may have left none
 	e.backend.TxPool().Add(uncommitted, true)        // it may refuse any, as it may drop any
@@ -186,7 +170,7 @@ func (e *engine) rewind(number, committed uint64) error {
 }
 
 // requests are what a block asks of the beacon chain (EIP-7685). Any sender can cause one, and no execution client
-// then takes the block without it. The simulated beacon does not return them, so such a block is executed again.
+// then takes the block without it. A block does not hold them, so such a block is executed again.
 func (e *engine) requests(block *types.Block) ([][]byte, error) {
 	if hash := block.RequestsHash(); hash == nil || *hash == types.EmptyRequestsHash {
 		return nil, nil

@@ -230,7 +230,7 @@ func (r *rig) deploy(code []byte) common.Address {
 
 func TestWritesReachEveryNodeAndAReorgTakesThemBack(t *testing.T) {
 	r := newRig(t, developmentGenesis())
-	r.advance(30) // so that the reorg crosses block 32, which go-ethereum's beacon calls final
+	r.advance(30)
 	r.send(&payee, 42, nil)
 	contract := r.deploy(storer)
 	r.send(&contract, 0, word(99).Bytes())
@@ -447,12 +447,13 @@ func (r *rig) expectRoot(want chain.Hash) {
 	}
 }
 
-// Once a minute go-ethereum moves the blocks that its own beacon calls final to its freezer.
+// Once a minute go-ethereum moves the blocks that it calls final to its freezer.
 func TestAReorgTakesBackBlocksThatTheEngineHasFrozen(t *testing.T) {
 	r := newRig(t, developmentGenesis())
 	r.advance(24)
 	r.send(&payee, 42, nil)
 	r.advance(15)
+	r.engine().chain.SetFinalized(r.engine().chain.GetHeaderByNumber(32))
 	db := reflect.ValueOf(r.engine().db).Elem().FieldByName("Database").Interface() // inside the node's wrapper
 	r.check(db.(interface{ Freeze() error }).Freeze())
 	r.reorgAndDrop(20)

@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
@@ -36,6 +37,7 @@ type builder struct {
 	group   []*builder
 	term    atomic.Uint64
 	cutOff  atomic.Bool
+	isOld   atomic.Bool // it answers as the release 695a081f does
 }
 
 func (b *builder) Lead() (journal.Lead, <-chan struct{}) {
@@ -45,6 +47,9 @@ func (b *builder) Lead() (journal.Lead, <-chan struct{}) {
 func (b *builder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if b.cutOff.Load() {
 		panic(http.ErrAbortHandler)
+	} else if b.isOld.Load() && !slices.Contains([]string{"/transaction", "/pool", "/removed"}, r.URL.Path) {
+		http.Error(w, "no such request", http.StatusInternalServerError)
+		return
 	}
 	b.requeue.Load().ServeHTTP(w, r)
 }
@@ -57,10 +62,13 @@ func keyOf(i int) *ecdsa.PrivateKey { return crypto.ToECDSAUnsafe(word(int64(100
 func addressOf(i int) common.Address { return crypto.PubkeyToAddress(keyOf(i).PublicKey) }
 
 // newBuilders makes a lone signer, or a group whose first member leads.
-func newBuilders(t *testing.T, count int) (all []*builder) {
+func newBuilders(t *testing.T, count int, changes ...func(*core.Genesis)) (all []*builder) {
 	genesis := developmentGenesis()
 	for i := range funded {
 		genesis.Alloc[addressOf(i)] = genesis.Alloc[faucet]
+	}
+	for _, change := range changes {
+		change(genesis)
 	}
 	var urls []string
 	for range count {
@@ -233,9 +241,10 @@ func TestWithoutAMajorityNothingIsUnwoundAndNoTransactionIsCalledAccepted(t *tes
 	}
 	all[1].cutOff.Store(false)
 	all[0].accept(next)
-	if !all[1].backend.TxPool().Has(next.Hash()) {
-		t.Error("its repeat was not copied")
-	}
+	all[0].cutOff.Store(true)
+	all[2].cutOff.Store(false)
+	all[1].lead()
+	all[1].expectNext(1, next.Hash())
 }
 
 func TestAnAcceptedTransactionOutlivesItsLeaderThoughTheNextMissedItsCopy(t *testing.T) {
@@ -375,16 +384,15 @@ func TestTheTransactionsOfABlockThatWasNeverCommittedReturnToThePool(t *testing.
 	b.expectNext(1, old...)
 }
 
-func TestRemovedTransactionsAreKeptUntilFinalityIsFarPastThem(t *testing.T) {
-	for final, kept := range map[uint64]int{1000: 1, math.MaxUint32: 0} {
-		b := newBuilders(t, 1)[0]
-		b.accept(pay(0, 0, payee, 1, 1))
-		old := b.advance(1)
-		b.check(b.unwind(0))
-		b.requeue.Load().Forget(final)
-		b.restart()
-		b.expectNext(1, old[:kept]...)
-	}
+func TestRemovedTransactionsAreOfferedHoweverFarFinalityHasPassedThem(t *testing.T) {
+	b := newBuilders(t, 1)[0]
+	b.accept(pay(0, 0, payee, 1, 1))
+	old := b.advance(70) // which is too deep a reorg for geth to put anything back by itself
+	b.restart()
+	b.requeue.Load().Forget(math.MaxUint32)
+	b.check(b.goBack(0))
+	b.restart()
+	b.expectNext(1, old...)
 }
 
 func TestAFileThatCannotBeWrittenStopsAnUnwindAndADamagedOneAStart(t *testing.T) {

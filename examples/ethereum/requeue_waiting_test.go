@@ -133,10 +133,6 @@ func TestAWaitingPaymentIsNotCalledSpentAfterAnUnwindThatWasRefused(t *testing.T
 		t.Fatal("the refusal was not passed on")
 	}
 	cancellation := pay(0, 0, addressOf(0), 0, 2)
-	if err := b.offer(cancellation); err != nil && !errors.Is(err, api.ErrNotLive) {
-		t.Error("its cancellation got", err)
-	}
-	b.expectNext(1)
 	b.accept(cancellation)
 	b.expectNext(1, cancellation.Hash())
 }
@@ -167,7 +163,7 @@ func TestAClientThatTimesOutHasNoRemovedTransactionDropped(t *testing.T) {
 	b.expectNext(2, old...)
 }
 
-func TestNoHashIsGivenForWhatTheStandbysWouldDropBehindThePoolOfAReorg(t *testing.T) {
+func TestWhatIsAcceptedBehindThePoolOfAReorgOutlivesItsLeader(t *testing.T) {
 	all := newBuilders(t, 3)
 	leader, standbys := all[0], all[1:]
 	leader.accept(pay(0, 0, payee, 1, 1))
@@ -176,12 +172,12 @@ func TestNoHashIsGivenForWhatTheStandbysWouldDropBehindThePoolOfAReorg(t *testin
 	for nonce := range uint64(500) {
 		overABlock = append(overABlock, pay(0, 1+nonce, payee, 1, 1))
 	}
-	leader.check(errors.Join(leader.backend.TxPool().Add(overABlock, true)...)) // of which a standby keeps too few to matter
+	leader.accept(overABlock...)
 	leader.check(errors.Join(leader.unwind(0), standbys[0].goBack(0), standbys[1].goBack(0)))
 	leader.advance(2, standbys...)
 	next := uint64(1 + len(overABlock))
-	for last := next + overQueued; next < last && leader.offer(pay(0, next, payee, 1, 1)) == nil; {
-		next++
+	for last := next + overQueued; next < last; next++ {
+		leader.accept(pay(0, next, payee, 1, 1))
 	}
 	leader.cutOff.Store(true)
 	standbys[0].lead()

@@ -42,6 +42,7 @@ type MemberStatus struct {
 	Term    uint64 `json:"term"`
 	Index   uint64 `json:"index"`  // of the last entry in its log
 	Height  uint64 `json:"height"` // of its journal's tip
+	Voter   bool   `json:"voter"`  // by this member's log, so it is known of one that is Silent too
 }
 
 func (g *Group) status(heard answers) Status {
@@ -54,7 +55,7 @@ func (g *Group) status(heard answers) Status {
 		if s.Member.ID() == g.self.ID() {
 			theirs, ok = g.report(), true
 		}
-		m := MemberStatus{s.Member.ID(), s.Member.Address, Following, cmp.Or(theirs.Waiting, theirs.Unfit), theirs.Term, theirs.Last.Index, theirs.Height}
+		m := MemberStatus{s.Member.ID(), s.Member.Address, Following, cmp.Or(theirs.Waiting, theirs.Unfit), theirs.Term, theirs.Last.Index, theirs.Height, s.Voter}
 		switch {
 		case !ok:
 			m.State = Silent
