@@ -19,7 +19,7 @@ type answer struct {
 }
 
 // act makes, in order, the calls of a message that the proxy answers itself.
-func (p *Proxy) act(ctx context.Context, m message) []*answer {
+func (p *Proxy) act(ctx context.Context, m message, held *hold) []*answer {
 	answers := make([]*answer, len(m.calls))
 	for i, c := range m.calls {
 		a := new(answer)
@@ -29,8 +29,12 @@ func (p *Proxy) act(ctx context.Context, m message) []*answer {
 			a.result, a.err = p.send(ctx, c, m.arrived)
 		} else if account := c.pendingNonceOf(); account != nil {
 			a.result, a.err = p.pendingNonce(ctx, *account)
-		} else if c.Method == newFilterMethod {
+		} else if c.makesFilter() {
 			a.result, a.err = p.newFilter(ctx, c)
+		} else if p.filters.lack(c) {
+			a.err = errNoFilter
+		} else if c.searchesLogs() && p.mayHaveFaultyIndex() {
+			a = p.avoidIndex(ctx, c, held)
 		} else {
 			continue
 		}
@@ -64,8 +68,12 @@ func refuseRest(answers []*answer, why error) {
 }
 
 // reply writes the proxy's answers, and between them the client's to the other calls, as they come. After an error the reply is not whole.
-func (p *Proxy) reply(ctx context.Context, to io.Writer, m message, answers []*answer, clients *replies) error {
-	defer func() { clients.close() }()
+func (p *Proxy) reply(ctx context.Context, to io.Writer, m message, answers []*answer, clients *replies) (err error) {
+	defer func() {
+		if clients.close(); err != nil {
+			p.filters.end(m.calls...)
+		}
+	}()
 	if m.err != nil {
 		_, err := to.Write(replyTo(nil, nil, m.err))
 		return err
@@ -88,6 +96,7 @@ func (p *Proxy) reply(ctx context.Context, to io.Writer, m message, answers []*a
 		if a := answers[i]; a != nil {
 			_, _ = out.Write(replyTo(c.ID, a.result, a.err))
 		} else if room <= 0 {
+			p.filters.end(c)
 			_, _ = out.Write(replyTo(c.ID, nil, errReplyTooLarge))
 		} else if written, err := clients.copyNext(out); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package engineapi
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -12,36 +11,68 @@ import (
 	"github.com/coder/websocket"
 )
 
-// markWithin is how much of each of the client's messages is searched for a detour's mark.
-const markWithin = 1024
-
-// detour takes the calls that subscribe or unsubscribe out of a batch whose reply the proxy puts together.
-// Its other reads go to the client by HTTP, but these work only on the wallet's own WebSocket.
+// detour is a wallet's second WebSocket to the client, for its subscriptions alone. That is always read at once, into a queue:
+// geth takes no block while any subscriber has yet to take its logs. The first socket may wait for the wallet, as large replies need.
 type detour struct {
 	mu       sync.Mutex          // is held by the one batch that is under way
-	mark     string              // begins the ids of its calls, and is not known to the wallet
+	upstream *websocket.Conn     // nil before the first
 	replies  chan []clientsReply // closed once the client has hung up
 	passedOn chan struct{}
 }
 
-func (d *detour) owns(message *bufio.Reader) bool {
-	start, _ := message.Peek(markWithin) // the next read will fail too
-	return bytes.Contains(start, []byte(d.mark))
-}
+func (c call) needsDetour() bool { return c.Method == "eth_subscribe" || c.Method == "eth_unsubscribe" }
 
-// deliver returns once the wallet has the replies, so that no notification overtakes its subscription's id.
-func (d *detour) deliver(ctx context.Context, message io.Reader) error {
-	var replies []clientsReply
-	text, err := io.ReadAll(message)
-	if err == nil {
-		err = json.Unmarshal(text, &replies)
-	}
+// openDetour passes the client's messages on until either side ends.
+func (s *socket) openDetour(ctx context.Context) error {
+	d := &s.detour
+	upstream, err := s.dial(ctx, false)
 	if err != nil {
 		return err
 	}
+	d.upstream, d.replies, d.passedOn = upstream, make(chan []clientsReply), make(chan struct{}, 1)
+	queue := s.queues.open(func() {
+		upstream.CloseNow()
+		_ = s.wallet.Close(websocket.StatusTryAgainLater, "notifications come faster than they are read") // it ends either way
+	})
+	go func() {
+		defer upstream.CloseNow()
+		defer queue.finish()
+		for {
+			if _, message, err := upstream.Read(ctx); err != nil || !queue.put(message) {
+				return
+			}
+		}
+	}()
+	go func() {
+		defer close(d.replies)
+		defer queue.close()
+		for message := queue.next(); message != nil && s.passOn(ctx, message) == nil; {
+			message = queue.next()
+		}
+		if !queue.hasOverflowed() {
+			s.hangUp()
+		}
+	}()
+	return nil
+}
+
+// passOn returns once the wallet has a message, so that no notification overtakes its subscription's id.
+func (s *socket) passOn(ctx context.Context, message []byte) error {
+	if epoch := s.epoch.Load(); epoch != nil && epoch.hasEnded() {
+		return errCatchingUp
+	} else if !bytes.HasPrefix(message, []byte("[")) {
+		return s.write(ctx, func(to io.Writer) error {
+			_, err := to.Write(message)
+			return err
+		})
+	}
+	var replies []clientsReply
+	if err := json.Unmarshal(message, &replies); err != nil {
+		return err
+	}
 	select {
-	case d.replies <- replies:
-		<-d.passedOn
+	case s.detour.replies <- replies:
+		<-s.detour.passedOn
 	case <-ctx.Done():
 	}
 	return ctx.Err()
@@ -52,8 +83,8 @@ func (s *socket) subscribeAndReply(ctx context.Context, m message, answers []*an
 	d, byID := &s.detour, map[string]*answer{}
 	var batch []call
 	for i, c := range m.calls {
-		if answers[i] == nil && c.ID != nil && (c.Method == "eth_subscribe" || c.Method == "eth_unsubscribe") {
-			id := d.mark + strconv.Itoa(i)
+		if answers[i] == nil && c.ID != nil && c.needsDetour() {
+			id := strconv.Itoa(i)
 			c.ID, answers[i] = encode(id), &answer{err: errCatchingUp}
 			batch, byID[id] = append(batch, c), answers[i]
 		}
@@ -61,8 +92,11 @@ func (s *socket) subscribeAndReply(ctx context.Context, m message, answers []*an
 	if epoch := s.cfg.Epoch(); batch != nil && s.admit(ctx) == nil {
 		d.mu.Lock()
 		defer d.mu.Unlock()
+		if d.upstream == nil && s.openDetour(ctx) != nil {
+			return s.writeReply(ctx, m, answers)
+		}
 		s.joinEpoch(ctx, m, epoch)
-		if err := s.upstream.Write(ctx, websocket.MessageText, encode(batch)); err != nil {
+		if err := d.upstream.Write(ctx, websocket.MessageText, encode(batch)); err != nil {
 			return err
 		}
 		select {
@@ -82,5 +116,9 @@ func (s *socket) subscribeAndReply(ctx context.Context, m message, answers []*an
 			}
 		}
 	}
+	return s.writeReply(ctx, m, answers)
+}
+
+func (s *socket) writeReply(ctx context.Context, m message, answers []*answer) error {
 	return s.write(ctx, func(to io.Writer) error { return s.reply(ctx, to, m, answers, s.relayRest(ctx, m, answers)) })
 }

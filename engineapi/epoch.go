@@ -1,23 +1,12 @@
 package engineapi
 
-import (
-	"context"
-	"encoding/json"
-	"fmt"
-	"math/rand/v2"
-	"strings"
-
-	"github.com/tessel-network/tessel/api"
-)
+import "context"
 
 // Epoch is a time in which the execution client announces each log once. When its head is moved back to an ancestor,
 // geth announces that block's logs again, with no removal in between. So no filter or subscription of logs may outlast its epoch.
-type Epoch struct {
-	mark  string // ends the ids that wallets are given for such filters
-	ended chan struct{}
-}
+type Epoch struct{ ended chan struct{} }
 
-func newEpoch() *Epoch { return &Epoch{fmt.Sprintf("%08x", rand.Uint32()), make(chan struct{})} }
+func newEpoch() *Epoch { return &Epoch{make(chan struct{})} }
 
 func (e Epoch) hasEnded() bool {
 	select {
@@ -52,31 +41,6 @@ func (f *Follower) endEpoch() {
 	}
 }
 
-const newFilterMethod = "eth_newFilter"
-
-func (c call) usesFilter() bool { return strings.Contains(c.Method, "Filter") }
-
 func (c call) subscribesToLogs() bool {
 	return c.subscription() == "logs" || c.subscription() == "transactionReceipts"
-}
-
-// newFilter returns the client's id, with the epoch's mark.
-func (p *Proxy) newFilter(ctx context.Context, c call) (id string, _ error) {
-	var criteria json.RawMessage
-	epoch := p.cfg.Epoch()
-	if !c.decodeParams(&criteria, new(json.RawMessage)) {
-		return "", api.ErrInvalidParams.With("expected a filter's criteria")
-	}
-	err := p.call(ctx, &id, newFilterMethod, criteria)
-	return id + epoch.mark, err
-}
-
-// unmarked takes the epoch's mark off the ids of filters. With another epoch's, the client finds no such filter.
-func (e Epoch) unmarked(batch []call) []call {
-	for i, c := range batch {
-		if id := ""; c.usesFilter() && c.decodeParams(&id, new(json.RawMessage)) {
-			batch[i].Params = encode([]string{strings.TrimSuffix(id, e.mark)})
-		}
-	}
-	return batch
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,9 @@ import (
 
 // ErrMismatch means that the parent chain has settled on a block that Tessel's chain does not carry.
 var ErrMismatch = errors.New("the chain is not the one that has settled, so nothing more is certified")
+
+// depositType is that of the first transaction in each block of the OP Stack.
+const depositType = 0x7e
 
 var errOtherRequests = errors.New("its execution requests are not those that its header names")
 
@@ -145,7 +149,8 @@ func (f *Finalizer) checkDownTo(ctx context.Context, at chain.Ref, want ref, fin
 	}
 }
 
-// checkWhole compares a body's lists with the hashes in its Ethereum header. The OP Stack has no withdrawals, and gives their hash another use.
+// checkWhole compares a body's lists with the hashes in its Ethereum header. Those leave out empty items, which a client refuses.
+// The OP Stack has no withdrawals, and gives their hash another use.
 func checkWhole(items body) error {
 	var parts struct {
 		Header       *types.Header
@@ -161,14 +166,15 @@ func checkWhole(items body) error {
 	for _, item := range items[1:] {
 		requests = append(requests, item)
 	}
+	isOPStack := len(transactions) > 0 && bytes.HasPrefix(transactions[0], []byte{depositType})
 	switch h := parts.Header; {
 	case err != nil:
 		return err
-	case types.DeriveSha(rawList(transactions), trie.NewStackTrie(nil)) != h.TxHash:
+	case slices.ContainsFunc(transactions, func(raw []byte) bool { return len(raw) == 0 }), types.DeriveSha(rawList(transactions), trie.NewStackTrie(nil)) != h.TxHash:
 		return errors.New("its transactions are not those that its header names")
-	case len(parts.Withdrawals) > 0 && (h.WithdrawalsHash == nil || types.DeriveSha(parts.Withdrawals, trie.NewStackTrie(nil)) != *h.WithdrawalsHash):
+	case (len(parts.Withdrawals) > 0 || (h.WithdrawalsHash != nil && !isOPStack)) && (h.WithdrawalsHash == nil || types.DeriveSha(parts.Withdrawals, trie.NewStackTrie(nil)) != *h.WithdrawalsHash):
 		return errors.New("its withdrawals are not those that its header names")
-	case h.RequestsHash != nil && types.CalcRequestsHash(requests) != *h.RequestsHash:
+	case h.RequestsHash != nil && (types.CalcRequestsHash(requests) != *h.RequestsHash || slices.ContainsFunc(requests, func(request []byte) bool { return len(request) < 2 })):
 		return errOtherRequests
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rlp"
+	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/ethereum/go-ethereum/trie"
 
 	"github.com/tessel-network/tessel/api"
@@ -45,6 +46,39 @@ func TestNothingIsCertifiedAboveABlockThatDoesNotCarryTheSettledOnesAncestor(t *
 		f, top := finalizerOf(t, c.below, second)
 		if err := f.checkDownTo(t.Context(), top, ref{2, second.Hash()}, chain.Ref{}); !errors.Is(err, c.want) {
 			t.Errorf("above %s: %v", name, err)
+		}
+	}
+}
+
+func TestABodyThatAClientWouldRefuseIsNotWhole(t *testing.T) {
+	requests := [][]byte{{1, 7}}
+	header := &types.Header{Number: common.Big1, BaseFee: common.Big1, BlobGasUsed: new(uint64), ExcessBlobGas: new(uint64), ParentBeaconRoot: new(common.Hash), RequestsHash: new(types.CalcRequestsHash(requests))}
+	block := types.NewBlock(header, &types.Body{Withdrawals: types.Withdrawals{{Amount: 1}}}, nil, trie.NewStackTrie(nil))
+	encode := func(transactions [][]byte, withdrawals types.Withdrawals) chain.Bytes {
+		encoded, err := rlp.EncodeToBytes([]any{block.Header(), transactions, []any{}, withdrawals})
+		check(t, err)
+		return encoded
+	}
+	check(t, checkWhole(body{encode(nil, block.Withdrawals()), requests[0]}))
+	for name, items := range map[string]body{
+		"an empty request":     {encode(nil, block.Withdrawals()), requests[0], {2}},
+		"an empty transaction": {encode([][]byte{{}}, block.Withdrawals()), requests[0]},
+		"no withdrawals":       {encode(nil, nil), requests[0]},
+	} {
+		if checkWhole(items) == nil {
+			t.Errorf("one with %s has passed", name)
+		}
+	}
+}
+
+func TestOnlyAnErrorThatSaysSoMeansThatThereIsNoSuchBlock(t *testing.T) {
+	for words, isAbsent := range map[string]bool{"finalized block not found": true, "Unknown block": true, "rate limit exceeded": false, "Method not found": false} {
+		source, err := Dial(serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Write(replyTo([]byte("1"), nil, ethereumError{Code: -32000, Message: words}))
+		})))
+		check(t, err)
+		if _, err := (&Engine{source}).blockIfAny(t.Context(), rpc.FinalizedBlockNumber); (err == nil) != isAbsent {
+			t.Errorf("%q gave %v", words, err)
 		}
 	}
 }

@@ -28,7 +28,7 @@ import (
 )
 
 // fakeClient serves the same methods in each namespace.
-type fakeClient struct{ process *atomic.Int64 }
+type fakeClient struct{ process, loggedMiB *atomic.Int64 }
 
 type revert struct{ error }
 
@@ -57,6 +57,28 @@ func (fakeClient) GetTransactionCount(_ common.Address, at string) hexutil.Uint6
 }
 
 func (c fakeClient) NewFilter(any) string { return fmt.Sprint(c.process.Load()) }
+
+func (c fakeClient) NewBlockFilter() string { return c.NewFilter(nil) }
+
+// GetBlockByHash has one block.
+func (fakeClient) GetBlockByHash(hash common.Hash, _ bool) *struct{} {
+	return map[common.Hash]*struct{}{{1}: {}}[hash]
+}
+
+// Logs notifies without end, and counts the MiB that have been taken from it. As in geth, that waits for the socket.
+func (c fakeClient) Logs(ctx context.Context) (*rpc.Subscription, error) {
+	notifier, _ := rpc.NotifierFromContext(ctx)
+	subscription := notifier.CreateSubscription()
+	go func() {
+		for c.loggedMiB.Load() == 0 { // until the test has the subscription's id, since the server buffers all before that
+			time.Sleep(time.Millisecond)
+		}
+		for notifier.Notify(subscription.ID, strings.Repeat("0", 1<<20)) == nil {
+			c.loggedMiB.Add(1)
+		}
+	}()
+	return subscription, nil
+}
 
 func (c fakeClient) GetFilterChanges(id string) error {
 	if id != c.NewFilter(nil) {
@@ -91,6 +113,7 @@ type proxyRig struct {
 	url        string
 	catchingUp atomic.Bool
 	restarts   atomic.Int64 // of the client
+	loggedMiB  atomic.Int64
 	checks     atomic.Int64 // of readiness
 
 	mu        sync.Mutex
@@ -103,7 +126,7 @@ type proxyRig struct {
 func newProxyRig(t *testing.T) *proxyRig {
 	r, geth := new(proxyRig), rpc.NewServer()
 	geth.SetBatchLimits(maxBatchCalls, 0)
-	err := errors.Join(geth.RegisterName("eth", fakeClient{&r.restarts}), geth.RegisterName("debug", fakeClient{}), geth.RegisterName("txpool", fakeClient{}), geth.RegisterName("admin", fakeClient{}))
+	err := errors.Join(geth.RegisterName("eth", fakeClient{&r.restarts, &r.loggedMiB}), geth.RegisterName("debug", fakeClient{}), geth.RegisterName("txpool", fakeClient{}), geth.RegisterName("admin", fakeClient{}))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -203,6 +226,7 @@ func TestEachCallGoesToTheNodeOrToTheClientOrNowhere(t *testing.T) {
 			batchOf(2, callOf("eth_echo", `{"}\\":"\"}{{"}`), pendingNonceCall), []string{`{"}\\":"\"}{{"}},{"jsonrpc"`, `{"}\\":"\"}{{"}},{"id"`}, nil,
 		},
 		"a transaction with options": {callOf(sendMethod, `"0x01",{}`), []string{hash}, []byte{1}},
+		"a filter of blocks":         {callOf(newBlockFilterMethod, ""), []string{`"result":"0"`}, nil},
 		"the pool":                   {callOf("txpool_content", ""), []string{"-32601"}, nil},
 		"a trace":                    {callOf("debug_traceCall", ""), []string{"-32601"}, nil},
 		"pending, with an escape":    {callOf("eth_echo", `"p\u0065nding"`), []string{`"result":"latest"`}, nil},
@@ -312,7 +336,7 @@ func TestTheTransactionsOfABatchShareOneWaitForALeader(t *testing.T) {
 	r.elections = 4
 	m := parse([]byte(batchOf(4, callOf(sendMethod, `"0x01"`))))
 	m.arrived = m.arrived.Add(-leaderWait)
-	for _, a := range r.act(t.Context(), m) {
+	for _, a := range r.act(t.Context(), m, nil) {
 		if !errors.Is(a.err, api.ErrNotLive) {
 			t.Error(a.err)
 		}

@@ -48,7 +48,7 @@ func (p *Proxy) awaitReceipts(ctx context.Context, answers []*answer, held *hold
 // awaitReceipt asks at each new block, and so outlasts a restart of the client. It returns nil once the time is up.
 func (p *Proxy) awaitReceipt(ctx context.Context, sent awaited) (receipt *json.RawMessage) {
 	// A call whose time an earlier one of its batch has used up still gets one look.
-	ctx, cancel := context.WithTimeout(ctx, max(time.Until(sent.until), checkPeriod))
+	ctx, cancel := p.whileWaiting(ctx, max(time.Until(sent.until), checkPeriod))
 	defer cancel()
 	var askedAt time.Time
 	for seen := uint64(0); ; sleep(ctx, headPeriod) {

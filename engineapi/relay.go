@@ -6,13 +6,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	jsonv2 "github.com/go-json-experiment/json"
 
 	"github.com/tessel-network/tessel/api"
@@ -30,50 +30,38 @@ type replies struct {
 	cancel context.CancelFunc
 }
 
-// relay has the client answer fewer than maxBatchCalls reads, while the node is asked whether it may.
-//
-// The batch begins with a poll of the witness, a filter that matches nothing. A filter does not outlive the client's process, and
-// only the follower moves the client's head. So if that poll succeeds, the reads are answered by a client that has been checked.
+// relay has the client answer fewer than maxBatchCalls reads, while the node is asked whether it may. The batch begins with a poll of the witness.
 func (p *Proxy) relay(ctx context.Context, batch ...call) (r *replies, _ error) {
 	epoch := p.cfg.Epoch()
 	confirm, err := p.cfg.Admit()
-	if err == nil && slices.ContainsFunc(batch, call.usesFilter) { // whose changes a late refusal would lose
+	if err == nil && slices.ContainsFunc(batch, call.readsFilter) { // which a late refusal would end
 		err = confirm()
 	}
+	if err == nil && slices.ContainsFunc(batch, p.filters.lack) { // the epoch has just ended
+		err = errCatchingUp
+	}
 	for tries := 0; err == nil && r == nil; tries++ {
-		witness := p.witness.Load()
-		if witness == nil {
-			witness, err = p.newWitness(ctx)
-		}
-		if err == nil {
-			r, err = p.post(ctx, append([]call{*witness}, epoch.unmarked(batch)...), new(json.RawMessage))
+		var w *witness
+		if w, err = p.currentWitness(ctx); err == nil {
+			if r, err = p.post(ctx, append([]call{w.poll}, batch...), new(json.RawMessage)); err != nil {
+				p.filters.end(batch...)
+			}
 		}
 		if refusal, ok := errors.AsType[*ethereumError](err); ok && refusal.Code != api.ErrInvalidRequest.Code { // which is for a batch that is too long
-			if p.witness.CompareAndSwap(witness, nil); tries > 0 {
-				return nil, errClientDown
+			if p.witness.CompareAndSwap(w, nil); tries > 0 {
+				return nil, p.complain(err)
+			} else if slices.ContainsFunc(batch, call.searchesLogs) { // the new process may have an index
+				return nil, errCatchingUp
 			}
 			err = nil
 		}
 	}
 	if err == nil && (confirm() != nil || epoch.hasEnded()) {
 		r.close()
+		p.filters.end(batch...)
 		return nil, errCatchingUp
 	}
 	return r, err
-}
-
-// newWitness checks the client after it has made the filter, and so checks the process that has that.
-func (p *Proxy) newWitness(ctx context.Context) (*call, error) {
-	var id string
-	r, err := p.post(ctx, []call{newCall(newFilterMethod, map[string]any{"address": common.Address{}})}, &id)
-	if r.close(); err != nil {
-		return nil, err
-	} else if err := p.refusal(); err != nil {
-		return nil, err
-	}
-	witness := newCall("eth_getFilterChanges", id)
-	p.witness.Store(&witness)
-	return &witness, nil
 }
 
 // post sends a batch, and reads its first reply.
@@ -83,10 +71,17 @@ func (p *Proxy) post(ctx context.Context, batch []call, first any) (*replies, er
 		return nil, api.ErrParse
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	answered := make(chan struct{})
+	defer close(answered)
 	defer time.AfterFunc(slowAfter, func() {
-		if p.refusal() != nil {
-			cancel()
+		for p.refusal() == nil {
+			select {
+			case <-answered:
+				return
+			case <-time.After(readyFor):
+			}
 		}
+		cancel()
 	}).Stop()
 	var response *http.Response
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.cfg.HTTP, bytes.NewReader(text))
@@ -95,8 +90,11 @@ func (p *Proxy) post(ctx context.Context, batch []call, first any) (*replies, er
 		response, err = p.http.Do(request)
 	}
 	if err != nil {
-		cancel()
-		return nil, errClientDown
+		defer cancel()
+		if ctx.Err() != nil {
+			return nil, errClientDown
+		}
+		return nil, p.complain(err)
 	}
 	r := &replies{readers.Get().(*bufio.Reader), response.Body, cancel}
 	r.Reset(response.Body)
@@ -106,7 +104,8 @@ func (p *Proxy) post(ctx context.Context, batch []call, first any) (*replies, er
 	case http.StatusRequestEntityTooLarge:
 		err = errTooLarge
 	default:
-		err = errClientDown
+		words, _ := r.Peek(200) // or as many as it has
+		err = p.complain(fmt.Errorf("the execution client's JSON-RPC answers %s: %q; a name in its URL must be in geth's --http.vhosts", response.Status, bytes.TrimSpace(words)))
 	}
 	if err != nil {
 		r.close()
@@ -124,9 +123,13 @@ func (p *Proxy) checkClient(ctx context.Context) error {
 
 // call makes one read for the proxy itself.
 func (p *Proxy) call(ctx context.Context, result any, method string, params ...any) error {
+	return p.callAs(ctx, result, newCall(method, params...))
+}
+
+func (p *Proxy) callAs(ctx context.Context, result any, c call) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	r, err := p.relay(ctx, newCall(method, params...))
+	r, err := p.relay(ctx, c)
 	if err != nil {
 		return err
 	}

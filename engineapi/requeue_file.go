@@ -25,7 +25,7 @@ const (
 	// removedFormat begins the file. A removedFile follows in RLP, and then the SHA-256 of both.
 	removedFormat = "tessel removed transactions 1\n"
 	// untilDone is the KeptUntil of every new entry. Only a record of source ofDone ends it.
-	untilDone = math.MaxUint64
+	untilDone = math.MaxInt64
 )
 
 // source says where an entry's transactions were at a reorg, or what kind of record it is.

@@ -174,6 +174,14 @@ func TestAReplacementNeedsNoRoomButMustOutbidWhatIsKept(t *testing.T) {
 	}
 }
 
+func TestAClientThatGivesNoVerdictRejectsNoTransaction(t *testing.T) {
+	r := newKeptRig(t)
+	r.pool.refusal = ethereumError{Code: clientTimedOut, Message: "request timed out"}
+	if err := r.send(0, 10, 0); !errors.Is(err, api.ErrOutcomeUnknown) {
+		t.Error(err)
+	}
+}
+
 func TestAFullPoolIsNoVerdictOnATransaction(t *testing.T) {
 	r := newKeptRig(t)
 	for _, words := range append(poolIsFull, outbid) {

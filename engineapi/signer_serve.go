@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -91,13 +90,7 @@ func (s *Signer) accept(ctx context.Context, raw []byte) (err error) {
 		return errNotLeading
 	}
 	defer s.builder.moving.RUnlock()
-	err = s.builder.requeue.Accept(ctx, raw)
-	if _, ours := errors.AsType[*api.Error](err); err == nil || ours || isRefusal(err) {
-		return err
-	} else if errors.Is(err, syscall.ECONNREFUSED) {
-		return errClientDown
-	}
-	return api.ErrOutcomeUnknown.With("the signer's execution client did not answer, and may have the transaction; send it again")
+	return s.builder.requeue.Accept(ctx, raw)
 }
 
 // Ready fails unless the signer signs, or as a standby could.

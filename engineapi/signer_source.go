@@ -1,6 +1,7 @@
 package engineapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,7 +94,9 @@ func (s *Signer) followFinality(ctx context.Context, source Engine) error {
 	}
 	s.copied.finalityAt = time.Now()
 	final, err := source.blockIfAny(ctx, rpc.FinalizedBlockNumber)
-	if err != nil || final.number <= s.numberAt(max(s.first.Height, s.nodeFinal.Load())) {
+	if isRefusal(err) { // as from a source that has no such tag
+		return nil
+	} else if err != nil || final.number <= s.numberAt(max(s.first.Height, s.nodeFinal.Load())) {
 		return err
 	}
 	ours, err := fetchBlock(ctx, s.cfg.Node, api.AtHeight(s.heightOf(final.number)))
@@ -116,21 +119,27 @@ func (s *Signer) carriedBy(ctx context.Context, carrier chain.Ref) (ref, error) 
 
 // unwindToSource goes back to the newest block that the source has too. If it has none, it is of another chain.
 func (s *Signer) unwindToSource(ctx context.Context, source Engine) error {
-	for to := s.sequencer.Head(); to.Height > max(s.first.Height, s.nodeFinal.Load()); {
-		ours, err := fetchBlock(ctx, s.cfg.Node, api.AtHash(to.Hash()))
+	head, final := s.sequencer.Head(), max(s.first.Height, s.nodeFinal.Load())
+	if own, err := s.cfg.Node.Header(ctx, api.AtHeight(head.Height)); err != nil || own.Ref() != head.Ref() {
+		return cmp.Or(err, errors.New("the node has yet to apply the signers' last block"))
+	}
+	child, err := lastThat(final, head.Height, func(height uint64) (bool, error) { // by its parent, since the chain's first block carries none
+		ours, err := fetchBlock(ctx, s.cfg.Node, api.AtHeight(height))
 		if err != nil {
-			return err
+			return false, err
 		}
 		theirs, err := source.blockIfAny(ctx, rpc.BlockNumber(ours.number-1))
-		if err != nil {
-			return err
-		}
-		if to, err = s.cfg.Node.Header(ctx, api.AtHash(to.ParentRef().Hash)); err != nil {
-			return err
-		} else if theirs.hash == ours.parent {
-			s.cfg.Log.Info("following a reorg of the source", "from", s.sequencer.Head().Height, "to", to.Height)
-			return s.sequencer.Unwind(to)
-		}
+		return theirs.hash == ours.parent, err
+	})
+	if err != nil {
+		return err
+	} else if child == final {
+		return errors.New("the source's chain lacks the final block, so it is not followed; check that it is this chain's client")
 	}
-	return errors.New("the source's chain lacks the final block, so it is not followed; check that it is this chain's client")
+	to, err := s.cfg.Node.Header(ctx, api.AtHeight(child-1))
+	if err != nil {
+		return err
+	}
+	s.cfg.Log.Info("following a reorg of the source", "from", head.Height, "to", to.Height)
+	return s.sequencer.Unwind(to)
 }

@@ -3,7 +3,6 @@ package engineapi
 import (
 	"bufio"
 	"context"
-	"crypto/rand"
 	"io"
 	"net/http"
 	"slices"
@@ -12,6 +11,9 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/tessel-network/tessel/api"
 )
 
 // pingPeriod keeps a quiet subscription open through proxies, as the client's own pings end here.
@@ -19,6 +21,8 @@ const pingPeriod = 25 * time.Second
 
 // witnessPeriod is for how long a client that has begun to hang may still be given a socket's reads.
 const witnessPeriod = 100 * time.Millisecond
+
+var errStopping = api.ErrNotLive.With("this endpoint is stopping")
 
 // socket joins a wallet's WebSocket to one of its own to the client.
 type socket struct {
@@ -31,15 +35,22 @@ type socket struct {
 	detour           detour
 	witnessing       sync.Mutex
 	witnessedAt      time.Time
+	hasChain         bool // the client's WebSocket has been seen to have the follower's
 }
 
 // serveWebSocket goes on until either side ends.
 func (p *Proxy) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	dialling, dialled := context.WithTimeout(ctx, readyFor)
-	upstream, _, err := websocket.Dial(dialling, p.cfg.WebSocket, &websocket.DialOptions{HTTPClient: p.http})
-	dialled()
+	if !p.serving.TryRLock() {
+		http.Error(w, errStopping.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	p.sockets.Add(1)
+	defer p.sockets.Done()
+	p.serving.RUnlock()
+	checks := p.cfg.Head == nil || p.cfg.Head() != common.Hash{} // or else the first read does
+	upstream, err := p.dial(ctx, checks)
 	if err != nil {
 		http.Error(w, "the execution client's WebSocket does not answer", http.StatusServiceUnavailable)
 		return
@@ -50,10 +61,9 @@ func (p *Proxy) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer wallet.CloseNow()
-	upstream.SetReadLimit(-1)
 	wallet.SetReadLimit(maxMessageBytes)
-	s := &socket{Proxy: p, wallet: wallet, upstream: upstream, account: account{budget: &p.budget}, end: cancel}
-	s.detour.mark, s.detour.replies, s.detour.passedOn = rand.Text(), make(chan []clientsReply), make(chan struct{}, 1)
+	s := &socket{Proxy: p, wallet: wallet, upstream: upstream, account: account{budget: &p.budget}, end: cancel, hasChain: checks}
+	defer context.AfterFunc(p.open, func() { _ = wallet.Close(websocket.StatusGoingAway, errStopping.Message) })() // unless the wallet has gone
 
 	go func() {
 		for sleep(ctx, pingPeriod); wallet.Ping(ctx) == nil; {
@@ -62,27 +72,24 @@ func (p *Proxy) serveWebSocket(w http.ResponseWriter, r *http.Request) {
 	}()
 	go func() {
 		s.eachMessage(ctx, upstream, func(from io.Reader) error {
-			if epoch := s.epoch.Load(); epoch != nil && epoch.hasEnded() {
-				return errCatchingUp
-			}
 			buffered := readers.Get().(*bufio.Reader)
 			defer readers.Put(buffered)
 			buffered.Reset(struct{ io.Reader }{io.MultiReader(from)}) // which may be read again after its end, and whose WriteTo would allocate
-			if s.detour.owns(buffered) {
-				return s.detour.deliver(ctx, buffered)
-			}
 			return s.write(ctx, func(to io.Writer) error {
 				_, err := io.Copy(to, buffered)
 				return err
 			})
 		})
-		_ = wallet.Close(websocket.StatusTryAgainLater, "the execution client has hung up") // unless the wallet has
-		close(s.detour.replies)
+		s.hangUp()
 	}()
 	s.eachMessage(ctx, wallet, func(from io.Reader) error { return s.take(ctx, from) })
 	if s.sent != nil {
 		<-s.sent // a wallet may hang up without waiting for its verdicts
 	}
+}
+
+func (s *socket) hangUp() {
+	_ = s.wallet.Close(websocket.StatusTryAgainLater, "the execution client has hung up") // unless the wallet has
 }
 
 // take reads a wallet's message. It waits for no answer, so that a transaction holds up only those that follow it.
@@ -96,23 +103,30 @@ func (s *socket) take(ctx context.Context, from io.Reader) error {
 		return err
 	}
 	m := parseMessage(text, s.served)
+	if !s.serving.TryRLock() {
+		defer held.release()
+		answers := make([]*answer, len(m.calls))
+		if refuseRest(answers, errStopping); !m.needsReply() {
+			return nil
+		}
+		return s.writeReply(ctx, m, answers)
+	}
 	var turn chan struct{}
 	sent := make(chan struct{})
 	if slices.ContainsFunc(m.calls, call.sends) {
 		turn, s.sent = s.sent, sent
 	}
 	s.account.underWay.Go(func() {
+		defer s.serving.RUnlock()
 		defer held.release()
 		if turn != nil {
 			<-turn
 		}
-		answers := s.act(ctx, m)
+		answers := s.act(ctx, m, held)
 		close(sent)
-		if m.isForClient() {
-			epoch := s.cfg.Epoch()
+		if m.isForClient() && !slices.ContainsFunc(answers, func(a *answer) bool { return a != nil }) {
 			err := s.admit(ctx)
 			if err == nil {
-				s.joinEpoch(ctx, m, epoch)
 				_ = s.upstream.Write(ctx, websocket.MessageText, m.encode()) // its reader will fail too
 				return
 			}
@@ -133,8 +147,11 @@ func (s *socket) admit(ctx context.Context) error {
 	if time.Since(s.witnessedAt) > witnessPeriod {
 		defer s.witnessing.Unlock()
 		err := s.checkClient(ctx)
+		if err == nil && !s.hasChain {
+			err = s.checkWebSocket(ctx)
+		}
 		if err == nil {
-			s.witnessedAt = time.Now()
+			s.witnessedAt, s.hasChain = time.Now(), true
 		}
 		return err
 	}

@@ -49,7 +49,7 @@ func TestAFailureNamesItsSettingAndHasTesselsExitCode(t *testing.T) {
 
 func TestBothPortsGiveTheLagOfTheClientsHead(t *testing.T) {
 	follower := new(engineapi.Follower)
-	wallets, monitors := instrument(follower, http.NotFoundHandler())
+	wallets, monitors := instrument(follower, http.NotFoundHandler(), func(context.Context) error { return follower.Ready() })
 	follower.OnHead(8, time.Now().Add(-time.Second))
 	follower.OnHead(7, time.Now().Add(-time.Minute))
 	for _, port := range []http.Handler{wallets, monitors} {

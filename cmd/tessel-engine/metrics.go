@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // instrument returns the handlers of the two ports. Both serve /metrics and /readyz.
-func instrument(follower *engineapi.Follower, proxy http.Handler) (wallets, monitors *http.ServeMux) {
+func instrument(follower *engineapi.Follower, proxy http.Handler, ready func(context.Context) error) (wallets, monitors *http.ServeMux) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	ours := promauto.With(prometheus.WrapRegistererWithPrefix("tessel_engine_", registry))
@@ -27,7 +28,7 @@ func instrument(follower *engineapi.Follower, proxy http.Handler) (wallets, moni
 		}
 	}
 	ours.NewGaugeFunc(prometheus.GaugeOpts{Name: "ready", Help: "1 if /readyz would succeed."}, func() float64 {
-		if follower.Ready() != nil {
+		if ready(context.Background()) != nil {
 			return 0
 		}
 		return 1
@@ -40,6 +41,6 @@ func instrument(follower *engineapi.Follower, proxy http.Handler) (wallets, moni
 	wallets.Handle("POST /", promhttp.InstrumentHandlerDuration(requests, proxy))
 	wallets.Handle("GET /metrics", metrics)
 	monitors.Handle("GET /metrics", metrics)
-	monitors.Handle("GET /readyz", proxy)
+	monitors.Handle("GET /readyz", engineapi.Readiness(ready))
 	return wallets, monitors
 }

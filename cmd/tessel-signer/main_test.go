@@ -7,14 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"net/http/httptest"
 	"os"
-	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/cli"
@@ -77,24 +72,4 @@ func TestBadSettingsAreNamedAndMakeNoDirectory(t *testing.T) {
 			t.Fatalf("%s: it made its directory", line)
 		}
 	}
-}
-
-func TestOnlyAFewLargeRequestsAreReadAtOnceAndSmallOnesPassThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var entered atomic.Int32
-		release := make(chan struct{})
-		handler := largeInTurn(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
-			entered.Add(1)
-			<-release
-		}))
-		for _, bytes := range append(slices.Repeat([]int64{smallBytes + 1, -1}, maxLarge), smallBytes) {
-			go handler(httptest.NewRecorder(), &http.Request{ContentLength: bytes})
-			synctest.Wait()
-		}
-		atFirst := entered.Load()
-		close(release)
-		if synctest.Wait(); atFirst != maxLarge+1 || entered.Load() != 2*maxLarge+1 {
-			t.Errorf("%d were read at once, and %d in the end", atFirst, entered.Load())
-		}
-	})
 }

@@ -114,13 +114,17 @@ func (e *engine) close() error {
 	return err
 }
 
-// buildNext makes a new head, of the transactions that a reorg has removed if any waits, and otherwise of the pool's.
+// buildNext makes a new head, of the transactions that a reorg has removed if any waits, and otherwise of those that wait.
 func (e *engine) buildNext(ctx context.Context, from *engineapi.Requeue) (*types.Block, error) {
 	parent := e.chain.CurrentBlock()
 	attributes := beacon.PayloadAttributes{Timestamp: max(parent.Time+1, uint64(time.Now().Unix())), Withdrawals: []*types.Withdrawal{}}
 	rand.Read(attributes.Random[:])
-	if e.chain.Config().IsCancun(new(big.Int).Add(parent.Number, common.Big1), attributes.Timestamp) {
+	number := new(big.Int).Add(parent.Number, common.Big1)
+	if e.chain.Config().IsCancun(number, attributes.Timestamp) {
 		attributes.BeaconRoot = new(common.Hash)
+	}
+	if e.chain.Config().IsAmsterdam(number, attributes.Timestamp) {
+		attributes.SlotNumber = new(uint64)
 	}
 	if err := e.backend.TxPool().Sync(); err != nil { // since the last block may be only a moment old
 		return nil, err

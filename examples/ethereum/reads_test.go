@@ -34,7 +34,7 @@ import (
 func (p *provider) wallet() *ethclient.Client { return p.dial(p.startProxy()) }
 
 func (p *provider) startProxy() (url string) {
-	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{Node: p.follower.Node, HTTP: p.toHTTP.url, WebSocket: p.geth.WSEndpoint(), Ready: p.follower.Ready, Admit: p.follower.Admit, Epoch: p.follower.Epoch})
+	proxy, err := engineapi.NewProxy(engineapi.ProxyConfig{Node: p.follower.Node, HTTP: p.toHTTP.url, WebSocket: p.geth.WSEndpoint(), Ready: p.follower.Ready, Admit: p.follower.Admit, Epoch: p.follower.Epoch, Head: p.follower.Head})
 	p.check(err)
 	url, err = p.serve(0, proxy)
 	p.check(err)

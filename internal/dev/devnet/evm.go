@@ -198,7 +198,7 @@ func (e *evm) startGeth(site int) error {
 		"--datadir", e.dir.path("nodes", name), "--authrpc.jwtsecret", e.dir.path("keys", "jwt.hex"), "--authrpc.port", fmt.Sprint(e.portOf(site, enginePort)), "--http.port", fmt.Sprint(e.portOf(site, httpPort)))
 	role := "--http.api eth,txpool,debug,testing --miner.gasprice 1 --txpool.nolocals"
 	if site == 0 {
-		role = fmt.Sprint("--http.api eth,net,web3 --ws --ws.port ", e.portOf(site, wsPort))
+		role = fmt.Sprint("--http.api eth,net,web3 --history.logs.disable --ws --ws.port ", e.portOf(site, wsPort))
 	}
 	return e.run(name, e.at(site, httpPort), e.dir.path("nodes", name), append(command, strings.Fields(role)...)...)
 }
