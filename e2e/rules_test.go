@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -318,27 +317,25 @@ func (k *keyholders) restartSigners(meanwhile func()) {
 	}
 }
 
-// awaitUnadopted returns the block that the status names, once the watcher has had 20 blocks in which to certify that, and has not.
-func (k *keyholders) awaitUnadopted(finalityLag uint64) (block string) {
-	await(k.t, "advice to adopt a block", func() bool {
+// awaitStop returns the block that the status names. For 2 s after that, which is twenty intervals, it must stay the head and get no certificate.
+func (k *keyholders) awaitStop() (block string) {
+	await(k.t, "advice to adopt or overrule a block", func() bool {
 		text, _ := k.command(0, "status")
 		_, rest, found := strings.Cut(string(text), "`tessel group adopt ")
 		block, _, _ = strings.Cut(rest, "`")
-		return found
+		return found && strings.Contains(rest, "`tessel group overrule ")
 	})
-	digits, _, _ := strings.Cut(block, ":")
-	height, err := strconv.ParseUint(digits, 10, 64)
-	check(k.t, err)
-	awaitStatus(k.t, k.sequencer, "more blocks", func(s api.Status) bool {
-		if s.Certified.Height >= height {
-			k.t.Fatalf("block %s is certified, and nobody has adopted block %s", s.Certified, block)
+	began := time.Now()
+	awaitStatus(k.t, k.sequencer, "the end of the watch", func(s api.Status) bool {
+		if s.Certified == s.Head || fmt.Sprint(s.Head.Height, ":", s.Head.Hash) != block {
+			k.t.Fatalf("the head is block %s, block %s is certified, and nobody has adopted block %s", s.Head, s.Certified, block)
 		}
-		return s.Head.Height >= height+finalityLag+20
+		return time.Since(began) > 2*time.Second
 	})
 	return block
 }
 
-func TestAWatcherCertifiesNoBlockThatRestartedSignersHaveFoundUntilItIsAdopted(t *testing.T) {
+func TestRestartedSignersStopBesideAForeignBlockUntilItsKeyIsRevokedOrItIsAdopted(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()
 	k := &keyholders{signerGroup: &signerGroup{t: t, network: startDevnet(t, "--signers", "3", "--nodes", "1", "--history", "15", "--interval", "100ms", "--block-bytes", "4000", "--finality-lag", "10")}}
@@ -358,7 +355,7 @@ func TestAWatcherCertifiesNoBlockThatRestartedSignersHaveFoundUntilItIsAdopted(t
 		return fmt.Sprint(b.Header.Height, ":", b.Header.Hash())
 	}
 	wantNamed := func(want string) {
-		if named := k.awaitUnadopted(10); named != want {
+		if named := k.awaitStop(); named != want {
 			t.Fatalf("the status names block %s, and not %s", named, want)
 		}
 	}

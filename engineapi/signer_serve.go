@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tessel-network/tessel/api"
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/unixsock"
 	"github.com/tessel-network/tessel/sequencer"
 	"github.com/tessel-network/tessel/sequencer/inbox"
@@ -229,7 +228,7 @@ func (s *Signer) unwind(ctx context.Context, height uint64) error {
 	if err != nil {
 		return err
 	}
-	err = b.requeue.Unwind(ctx, s.numberAt(height), func() error {
+	return b.requeue.Unwind(ctx, s.numberAt(height), func() error {
 		if err := s.sequencer.Unwind(to); errors.Is(err, sequencer.ErrUndecided) {
 			return fmt.Errorf("%w: %w", errMaybeUnwound, err)
 		} else if err != nil {
@@ -239,24 +238,6 @@ func (s *Signer) unwind(ctx context.Context, height uint64) error {
 		_ = b.Rewind(ctx, to.Ref()) // the next Lead tries again
 		return nil
 	})
-	if err == nil && s.member == nil {
-		return s.signAbove(ctx, to)
-	}
-	return err
-}
-
-// signAbove makes a lone signer's unwind last. One that no block follows is taken back when the sequencer is opened again.
-func (s *Signer) signAbove(ctx context.Context, to *chain.Header) (err error) {
-	for wait := time.Duration(0); err == nil && s.sequencer.Head().Ref() == to.Ref(); {
-		sleep(ctx, wait)
-		if err = s.sequencer.Lead(ctx); err == nil {
-			wait, err = s.buildStep(ctx)
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", errMaybeUnwound, err)
-	}
-	return nil
 }
 
 type signerMetrics struct {

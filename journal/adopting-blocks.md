@@ -1,5 +1,7 @@
 # Signers settle only what they have signed, or an operator has adopted
 
+Signers now [stop at such blocks](signers-only-extend.md), so this rule is left only for an empty journal.
+
 **The problem.** Signers that may be on old disks must carry on from their nodes' head, or they would replace blocks that they had confirmed. A thief's blocks look the same, and a watcher made those final
 ([B4200](bugs/B4200-restart-beside-a-thief.md), [B4201](bugs/B4201-thiefs-child-of-a-moved-tip.md)). Three fixes had narrowed the cases in which signers carry on, and each left another.
 

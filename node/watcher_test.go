@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/seal"
 )
 
@@ -66,12 +67,28 @@ func TestASubmissionThatIsCutShortIsNotCalledARefusal(t *testing.T) {
 	t.Error("no submission was cut short")
 }
 
+func TestAWatcherWithTheWrongKeySettlesNothingAndIsNotBound(t *testing.T) {
+	n, dir := run(t, config(vfs.NewMem())), t.TempDir()
+	block := prove(t, n).Ref()
+	mistaken := watcherIn(dir)
+	mistaken.Key = keys.SequencerKey
+	mistaken.Settler = seal.SettlerFunc(func(context.Context, chain.Ref) error {
+		t.Error("it has settled a block that it cannot certify")
+		return nil
+	})
+	if err := mistaken.Certify(t.Context(), n, block); !errors.Is(err, chain.ErrMismatch) || errors.Is(err, api.ErrOutcomeUnknown) {
+		t.Fatalf("the wrong key got %v", err)
+	}
+	must(t, watcherIn(dir).Certify(t.Context(), n, block))
+}
+
+// The wrapper hides the node's status, in which a node of 695a081f names no key.
 func TestACertificateThatIsRefusedForItsKeyDoesNotBindTheWatcher(t *testing.T) {
 	n, dir := run(t, config(vfs.NewMem())), t.TempDir()
 	block := prove(t, n).Ref()
 	mistaken := watcherIn(dir)
 	mistaken.Key = keys.SequencerKey
-	if err := mistaken.Certify(t.Context(), n, block); !errors.Is(err, chain.ErrMismatch) || errors.Is(err, api.ErrRejected) {
+	if err := mistaken.Certify(t.Context(), struct{ seal.WatcherNode }{n}, block); !errors.Is(err, chain.ErrMismatch) || errors.Is(err, api.ErrRejected) {
 		t.Fatalf("the wrong key got %v", err)
 	}
 	must(t, watcherIn(dir).Certify(t.Context(), n, block))
@@ -96,4 +113,22 @@ func TestAWatcherIsNotToldToForceACertificateThatWouldHaltEveryNode(t *testing.T
 		}
 	}
 	must(t, watcherIn(t.TempDir()).Certify(t.Context(), n, rivals[2].Ref()))
+}
+
+func TestAWatcherWithAnOldDirGoesOnAtANodeThatBeganFromALaterCheckpoint(t *testing.T) {
+	testmark.Slow(t)
+	source, old := run(t, config(vfs.NewMem())), t.TempDir()
+	prove(t, source)
+	must(t, watcherIn(old).Certify(t.Context(), source, extend(t, source).Ref()))
+	for range 10 {
+		extend(t, source)
+	}
+	block := extend(t, source).Ref()
+	must(t, watcherIn(t.TempDir()).Certify(t.Context(), source, block))
+	cfg := config(vfs.NewMem())
+	cfg.Bootstrap, cfg.Checkpoint = source.Addresses()[:1], &block
+	n := run(t, cfg)
+	await(t, "the checkpoint's state and certificate", func() bool { return n.Status().Finalized == block && n.Certificate() != nil })
+	next := prove(t, n).Ref()
+	must(t, watcherIn(old).Certify(t.Context(), n, next))
 }

@@ -14,13 +14,6 @@ import (
 	"github.com/tessel-network/tessel/chain"
 )
 
-// WatcherNode is the watcher's own node: a *client.Client, or a *node.Node.
-type WatcherNode interface {
-	CheckCertifiable(ctx context.Context, block, previous chain.Ref) error
-	ForceCertificate(context.Context, *chain.Certificate) error
-	Rules(context.Context) (*chain.Record, error)
-}
-
 // Settler is whoever signs the chain's blocks: a *sequencer.Sequencer, or from another process a group.Control.
 type Settler interface {
 	// Settle succeeds only if the block is on the signer's chain, and the signer has durably bound itself never to
@@ -60,7 +53,7 @@ type Watcher struct {
 
 // Certify declares a block final, and returns once a node has saved the certificate. Each call takes these steps:
 //
-//  1. The node checks that it is live, and has both this block and Last on its head's chain, in agreement with
+//  1. The node must have the watcher's key. It checks that it is live, and has both this block and Last on its head's chain, in agreement with
 //     all that it knows to be final. Signers that came back on old disks could not tell that.
 //  2. The signers settle the block, so that no reorg can remove it. A node that is cut off could not tell of one.
 //  3. The certificate is signed, saved in Dir, and forced on the node, which has nothing left to judge.
@@ -82,7 +75,13 @@ func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref
 	if err := w.checkMovesUp(block); err != nil {
 		return notFinalizing(block, err)
 	}
-	if err := node.CheckCertifiable(ctx, block, w.Last); err != nil {
+	err = node.CheckCertifiable(ctx, block, w.Last)
+	if errors.Is(err, api.ErrRejected) && block != w.Last && w.catchUp(ctx, node) {
+		if err = w.checkMovesUp(block); err == nil {
+			err = node.CheckCertifiable(ctx, block, w.Last)
+		}
+	}
+	if err != nil {
 		return w.refused(block, err)
 	}
 	if err := w.Settler.Settle(ctx, block); errors.Is(err, api.ErrRejected) {
@@ -103,8 +102,10 @@ func (w *Watcher) Certify(ctx context.Context, node WatcherNode, block chain.Ref
 // followRules goes over to the finality key of the node's rules record. The old key's certificates then count no more, and one may be wrong.
 func (w *Watcher) followRules(ctx context.Context, node WatcherNode) error {
 	r, err := node.Rules(ctx)
-	if r == nil || err != nil {
+	if err != nil {
 		return err
+	} else if r == nil {
+		return w.checkKey(ctx, node)
 	}
 	isListed := func(key crypto.Signer) bool { return ed25519.PublicKey(r.FinalityKey).Equal(key.Public()) }
 	if isListed(w.Key) {
@@ -123,6 +124,29 @@ func (w *Watcher) followRules(ctx context.Context, node WatcherNode) error {
 		w.Last = c.Block
 	}
 	return nil
+}
+
+// checkKey fails if a node's status names another finality key. Otherwise the watcher would settle blocks that it cannot certify, and so bar every Unwind.
+func (w *Watcher) checkKey(ctx context.Context, node WatcherNode) error {
+	status, err := statusOf(ctx, node)
+	if key := ed25519.PublicKey(status.FinalityKey); len(key) > 0 && !key.Equal(w.Key.Public()) {
+		return fmt.Errorf("%w: the node takes certificates of the finality key %s, which the watcher lacks; give it that as Key", chain.ErrMismatch, status.FinalityKey)
+	}
+	return err
+}
+
+// catchUp raises Last to the node's certificate, and reports whether it has. It does so if Last is from before the node's first state, as with an old Dir,
+// so that the node may lack its header. This very key has signed that certificate, so any conflict with Last exists already.
+func (w *Watcher) catchUp(ctx context.Context, node WatcherNode) bool {
+	if status, err := statusOf(ctx, node); err != nil || w.Last == (chain.Ref{}) || w.Last.Height >= status.Base.Height {
+		return false
+	}
+	c := certificateOf(ctx, node)
+	if c == nil || c.Network != w.Network || c.Block.Height <= w.Last.Height || !c.SignedBy(w.Key.Public()) {
+		return false
+	}
+	w.Last, w.ownLast = c.Block, true
+	return true
 }
 
 // refused is the error of a call that has done nothing, though an earlier one for the same block may have.

@@ -20,16 +20,18 @@ import (
 // maxUnconfirmed bounds the blocks that are signed while the node is down. With NoJournal so many are kept in memory.
 const maxUnconfirmed = 64
 
-var errGivenUp = errors.New("the sequencer has given up its head, so Lead must be called, or it must be opened again")
+var errGivenUp = errors.New("the sequencer has given up its head, or has not taken over, so Lead must be called, or it must be opened again")
 
 // alone is the role of the only member of a group. It goes by the same rules as any leader, but has nobody to pass the lead to,
-// and a caller that need not call Lead. So it takes over in Open, and where another would step down it keeps its head and tries again.
+// and a caller that need not call Lead. So it takes over in Open, unless it has StayOpen, and where another would step down it keeps its head and tries again.
 type alone struct {
 	*member
 	solo   *journal.Solo
 	socket io.Closer // for commands, or nil
 	// unconfirmed counts the last blocks, which the node has not said are saved.
 	unconfirmed int
+	// retakes says that something has failed under StayOpen. The next Lead then takes over again, which mends or names all that another Open would.
+	retakes bool
 }
 
 // openSolo opens a lone signer's journal, whose directory is locked.
@@ -50,26 +52,19 @@ func (c *Config) openSolo() (*journal.Solo, error) {
 	return journal.NewSolo(j), nil
 }
 
+// start takes commands first, since one may be what lets it take over.
 func (a *alone) start(ctx context.Context) (err error) {
+	_ = a.next.locked(func() error { a.next.restart(a.journal); return nil })
 	a.log.Obey(commands{a.member})
-	if err := a.takeBackUnwind(); err != nil {
-		return err
+	if a.cfg.Journal != "" && a.cfg.FS == vfs.Default {
+		if a.socket, err = group.ServeAlone(a.cfg.Journal, a.solo); err != nil {
+			return err
+		}
+	}
+	if a.cfg.StayOpen {
+		return nil
 	} else if err := a.getReady(ctx); err != nil {
 		return fmt.Errorf("bringing the sequencer's state to its node's head: %w", err)
-	}
-	if a.cfg.Journal != "" && a.cfg.FS == vfs.Default {
-		a.socket, err = group.ServeAlone(a.cfg.Journal, a.solo)
-	}
-	return err
-}
-
-// takeBackUnwind undoes one that no block has followed. The caller may have ended before it went back itself.
-func (a *alone) takeBackUnwind() error {
-	now := a.next.restart(a.journal)
-	if now.Base == nil || now.Disowned != nil || now.Base == a.journal.LastSigned() {
-		return nil
-	} else if left := a.journal.HighWater(now.Base, now.Settled); left != now.Base {
-		return a.record(journal.Entry{MoveTo: left})
 	}
 	return nil
 }
@@ -96,15 +91,15 @@ func (a *alone) takeBackUnseen(ctx context.Context) error {
 	return err
 }
 
-// unwound takes the state's failure to follow an Unwind. No block will come, so the next Open takes that back.
-func (a *alone) unwound(failure error) error {
-	a.failed = fmt.Errorf("not unwinding: %w; the sequencer must be opened again", failure)
-	return a.failed
+// unwound takes the state's failure to follow an Unwind. That is in the journal, so the next Open carries on from it.
+func (a *alone) unwound(failure error) {
+	a.failed = fmt.Errorf("the state has not followed an Unwind: %w; %w", failure, ErrMustReopen)
 }
 
 // getReady takes over, and waits a few seconds for the node if it must.
 func (a *alone) getReady(ctx context.Context) (err error) {
-	a.lastReign, a.unfit = nil, nil // so that the journal is in doubt
+	a.reign.Store(nil)
+	a.lastReign, a.unfit, a.retakes = nil, nil, false // so that the journal is in doubt
 	var tip *chain.Header
 	var status api.Status
 	takeOver := func() (err error) {
@@ -114,16 +109,26 @@ func (a *alone) getReady(ctx context.Context) (err error) {
 		return err
 	}
 	err = a.persist(ctx, ErrNodeBehind, takeOver)
-	if conflict, ok := errors.AsType[*Conflict](err); ok && conflict.Block.Hash == a.cfg.Overrule && a.cfg.Overrule != (chain.Hash{}) {
-		if err = a.Overrule(ctx, a.cfg.Overrule); err == nil {
+	if stop, ok := errors.AsType[*Conflict](err); ok && stop.Block.Hash != (chain.Hash{}) {
+		switch stop.Block.Hash {
+		case a.cfg.Overrule:
+			err = a.Overrule(ctx, stop.Block.Hash)
+		case a.cfg.Adopt:
+			err = a.Adopt(ctx, stop.Block)
+		}
+		if err == nil {
 			err = a.persist(ctx, ErrNodeBehind, takeOver)
 		}
 	}
 	if err == nil {
 		err = a.catchUp(ctx, tip, status)
 	}
-	if err = cmp.Or(err, a.failed); err == nil {
-		a.beginReign(0)
+	if err = cmp.Or(a.failed, err); err != nil {
+		return err
+	}
+	a.beginReign(0)
+	if err = a.checkTip(tip); err != nil { // a command has come meanwhile
+		a.reign.Store(nil)
 	}
 	return err
 }
@@ -153,14 +158,14 @@ func (a *alone) persist(ctx context.Context, passing error, try func() error) er
 
 func (a *alone) lead(ctx context.Context) error {
 	var err error
-	if !a.reigning() {
+	if !a.reigning() || a.retakes {
 		a.engine.disown()
 		err = a.getReady(ctx)
 	}
 	if err == nil {
 		err = a.driveEngine(ctx, a.head)
 	}
-	if err == nil {
+	if a.retakes = a.cfg.StayOpen && err != nil; err == nil {
 		a.forgetUnjournalled()
 	}
 	return err
@@ -188,10 +193,11 @@ func (a *alone) finalize(height uint64) {
 }
 
 // extend returns at most one proposal, which has ended.
-func (a *alone) extend(ctx context.Context, b batch) ([]*Proposal, error) {
+func (a *alone) extend(ctx context.Context, b batch) (proposals []*Proposal, err error) {
 	if !a.reigning() {
 		return nil, errGivenUp
 	}
+	defer func() { a.retakes = a.cfg.StayOpen && (err != nil || (len(proposals) > 0 && proposals[0].err != nil)) }()
 	// A node that is down for a moment does not stop the signing, for nobody sees the blocks until it is back and has been checked.
 	status, silent := a.checkNode(ctx)
 	if a.unfit != nil {
@@ -222,8 +228,8 @@ func (a *alone) extend(ctx context.Context, b batch) ([]*Proposal, error) {
 		a.pending, a.head = nil, parent
 		return nil, p.err
 	} else if !p.committed { // nothing is known about what is on disk, so only Open can tell which blocks count
-		a.failed, a.head = fmt.Errorf("%v; nobody has seen it, and the sequencer must be opened again", p.err), parent
-		return nil, fmt.Errorf("%w; the sequencer must be opened again", p.err)
+		a.failed, a.head = fmt.Errorf("%v; nobody has seen it, and %w", p.err, ErrMustReopen), parent
+		return nil, fmt.Errorf("%w; %w", p.err, ErrMustReopen)
 	}
 	if a.pending, a.unconfirmed = nil, a.unconfirmed+len(sealed); p.err == nil {
 		a.unconfirmed = 0
@@ -263,7 +269,7 @@ func (a *alone) checkProduced(err error) error {
 	switch {
 	case isReadError(err):
 		a.closeState()
-	case errors.Is(err, statedb.ErrCorrupt):
+	case errors.Is(err, statedb.ErrCorrupt) && !a.cfg.StayOpen:
 		return fmt.Errorf("%w; close the sequencer and remove %s, which Open builds again", err, a.cfg.Dir)
 	default:
 		a.checkStateAfter(err)
@@ -272,7 +278,7 @@ func (a *alone) checkProduced(err error) error {
 }
 
 func (a *alone) needsRecovery() bool {
-	return a.stateClosed || a.fence.Met() != nil || a.state.Head() != a.head.Ref()
+	return a.head == nil || a.stateClosed || a.fence.Met() != nil || a.state.Head() != a.head.Ref()
 }
 
 // recoverState brings the state back to the head, after reads have failed.
@@ -287,4 +293,7 @@ func (a *alone) recoverState(ctx context.Context, final uint64) error {
 	return a.follow(ctx, a.routeTo(head, chain.Ref{}), final)
 }
 
-func (a *alone) passLead(ctx context.Context) error { return a.solo.PassLead(ctx) }
+func (a *alone) passLead(ctx context.Context) error {
+	a.retakes = a.cfg.StayOpen // the caller cannot build
+	return a.solo.PassLead(ctx)
+}

@@ -55,7 +55,7 @@ func (a *appender) position() journal.Position {
 }
 
 // moveTo is the one way by which the tip leaves a block. The tip descends from the settled block, so for an
-// ancestor the height tells whether that is kept. For any other, see keepSettled. The caller holds the lock.
+// ancestor the height tells whether that is kept. For any other, see freshStart. The caller holds the lock.
 func (a *appender) moveTo(to *chain.Header) error {
 	if to.Height < a.Settled.Height {
 		return fmt.Errorf("not going back to block %s, since block %s is settled", to.Ref(), a.Settled)

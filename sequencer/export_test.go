@@ -1,5 +1,7 @@
 package sequencer
 
+import "github.com/tessel-network/tessel/sequencer/journal"
+
 // OldestState is the lowest height for which the state keeps undo.
 func (s *Sequencer) OldestState() uint64 { return s.state.Oldest() }
 
@@ -12,3 +14,6 @@ func (s *Sequencer) IsDeposed() bool {
 	r := s.member.reign.Load()
 	return r != nil && r.term != lead.Term
 }
+
+// JournalState says where the journal ends.
+func (s *Sequencer) JournalState() journal.State { return s.journal.State() }

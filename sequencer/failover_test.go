@@ -47,8 +47,8 @@ func TestBlocksThatNobodyHasSeenDoNotReplaceThoseOfAStandby(t *testing.T) {
 		node.report = node.reportHeadAsBest
 		standby := r.failOver(node)
 		r.node.blocks = append(r.node.blocks, standby)
-		if r.inGroup { // it has signed none, so it carries on
-			r.wantToOpenAt(standby.Header)
+		if r.inGroup { // it has signed none, so it has none to give up
+			r.wantToOpenOnceAdopted(standby.Header)
 			r.wantNodeAt(standby)
 			return
 		}

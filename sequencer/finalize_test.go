@@ -24,6 +24,20 @@ func (r *rig) wantToOpenAt(head *chain.Header) {
 	}
 }
 
+// wantToOpenOnceAdopted is wantToOpenAt for a block that the journal lacks. With no journal, or for a final block, that needs no command.
+func (r *rig) wantToOpenOnceAdopted(head *chain.Header) {
+	r.Helper()
+	if (r.inGroup || !r.cfg.NoJournal) && r.node.final < head.Height {
+		r.check(r.Close())
+		if _, err := r.tryOpen(r.cfg); !names(err, head) {
+			r.Fatal("without a command it has answered", err)
+		}
+		r.cfg.Adopt = head.Hash()
+		r.open()
+	}
+	r.wantToOpenAt(head)
+}
+
 // finalizeAtNode is how a member learns what a lone signer is told by Finalize.
 func (r *rig) finalizeAtNode(height uint64) {
 	if r.inGroup {
@@ -85,7 +99,7 @@ func TestASignerWhoseConfirmedBlocksHaveLostCanBeOpened(t *testing.T) {
 					if journal {
 						r.cfg.FS = r.cfg.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
 					}
-					r.wantToOpenAt(tip)
+					r.wantToOpenOnceAdopted(tip)
 				})
 			})
 		}
@@ -163,7 +177,7 @@ func TestOpenSaysWhatToDoWithAStateWhoseFinalBlocksAreLost(t *testing.T) {
 		if _, err := r.tryOpen(r.cfg); err == nil || !strings.Contains(err.Error(), "remove "+r.cfg.Dir) {
 			r.Fatal(err)
 		}
-		r.node.blocks = all
+		r.node.blocks, r.cfg.Adopt = all, last(all).Header.Hash() // a member's journal has begun at block 1
 		r.open()
 	})
 }
@@ -176,7 +190,7 @@ func (r *rig) signOnUnawares() {
 	r.sealBlocks(1)
 	tip := r.overtake(fork, 6)
 	r.node.final = 2
-	r.wantToOpenAt(tip)
+	r.wantToOpenOnceAdopted(tip)
 }
 
 func TestASignerWithAJournalThatSignedOnUnawaresCanBeOpened(t *testing.T) {

@@ -35,6 +35,16 @@ func (g *fakeGroup) commitInDoubt(stale []*chain.Block) {
 	g.elect(g.members[1])
 }
 
+// wantToCarryOnOnceAdopted is wantToCarryOn for members that must first stop at the lost branch.
+func (g *fakeGroup) wantToCarryOnOnceAdopted(lost, stale []*chain.Block) {
+	g.Helper()
+	if made := confirms(8*time.Second, g.members...); made > 0 {
+		g.Fatalf("%d blocks were confirmed without a command", made)
+	}
+	g.adoptNamed(last(lost).Header)
+	g.wantToCarryOn(lost, stale)
+}
+
 // wantToCarryOn runs the members, which must build on a lost branch and publish nothing of a stale one.
 func (g *fakeGroup) wantToCarryOn(lost, stale []*chain.Block) {
 	g.Helper()
@@ -66,7 +76,7 @@ func TestADeposedLeadersHeavierBlocksReplaceNoneThatAreConfirmed(t *testing.T) {
 			for _, m := range g.members {
 				m.hear(lost)
 			}
-			g.wantToCarryOn(lost, stale)
+			g.wantToCarryOnOnceAdopted(lost, stale)
 		})
 	}
 }
@@ -84,11 +94,11 @@ func TestARestoredGroupPublishesNothingBeforeItsNodesHaveHeardTheirPeers(t *test
 			m.hear(lost)
 			m.node.settling.Store(false)
 		}
-		g.wantToCarryOn(lost, stale)
+		g.wantToCarryOnOnceAdopted(lost, stale)
 	})
 }
 
-func TestAGroupThatHasLostAnUnwindCarriesOnFromTheBranchThatFollowedIt(t *testing.T) {
+func TestAGroupThatHasLostAnUnwindCarriesOnFromTheBranchThatFollowedItOnceThatIsAdopted(t *testing.T) {
 	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
 		lost := g.branchFrom(a.seal(2), 6)
 		g.wantNodesAt(a.seal(3))
@@ -96,7 +106,7 @@ func TestAGroupThatHasLostAnUnwindCarriesOnFromTheBranchThatFollowedIt(t *testin
 			m.hear(lost)
 		}
 		g.restart()
-		g.wantToCarryOn(lost, nil)
+		g.wantToCarryOnOnceAdopted(lost, nil)
 	})
 }
 

@@ -29,6 +29,12 @@ func (g *fakeGroup) wantToGoOnWithout(witness *fakeMember, given []*chain.Block,
 			m.node.set(func() { m.node.final = final })
 		}
 	}
+	if len(given) > 0 {
+		if made := confirms(8*time.Second, g.members...); made > 0 {
+			g.Fatalf("%d blocks were confirmed without a command", made)
+		}
+		g.adoptNamed(last(given).Header)
+	}
 	if confirms(20*time.Second, g.members...) == 0 {
 		g.Error("the chain does not go on:", g.members[0].obstacle(), g.members[1].obstacle())
 	}
@@ -48,7 +54,7 @@ func TestAGroupKeepsWaitingForABranchWhoseOnlyNodeHasStopped(t *testing.T) {
 			for _, m := range g.members {
 				m.hear(lost)
 			}
-			g.wantToCarryOn(lost, nil)
+			g.wantToCarryOnOnceAdopted(lost, nil)
 		},
 		"until the others hear of it": func(g *fakeGroup, witness *fakeMember, _, _ *chain.Header, lost []*chain.Block) {
 			g.wantToGoOnWithout(witness, lost, network.Genesis.First())
@@ -108,6 +114,10 @@ func TestABranchThatWasLeftEarlierStopsNoGroupThatRestarts(t *testing.T) {
 		g.wantNodesAt(a.seal(1))
 		return fork
 	}
+	restoreBeside := func(g *fakeGroup, lost []*chain.Block) {
+		g.restart()
+		g.wantToCarryOnOnceAdopted(lost, nil)
+	}
 	unwind := func(a *fakeMember, blocks int) {
 		fork := a.seal(2)
 		a.seal(4)
@@ -134,14 +144,14 @@ func TestABranchThatWasLeftEarlierStopsNoGroupThatRestarts(t *testing.T) {
 			fork := a.seal(2)
 			g.wantNodesAt(a.seal(2))
 			g.publish(a.Head(), 2)
-			g.publish(fork, 6)
+			restoreBeside(g, g.publish(fork, 6))
 		},
 		"after the journal's end, for a heavier one": func(g *fakeGroup, a *fakeMember) {
 			g.wantNodesAt(a.seal(2))
 			fork := last(g.publish(a.Head(), 2)).Header
 			g.publish(fork, 3)
 			time.Sleep(time.Second)
-			g.publish(fork, 6)
+			restoreBeside(g, g.publish(fork, 6))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -175,7 +185,7 @@ func TestARestoredGroupThatOverrulesOneHeaderStillCarriesOnFromAHeavierOne(t *te
 		for _, m := range g.members {
 			m.hear(lost)
 		}
-		g.wantToCarryOn(lost, nil)
+		g.wantToCarryOnOnceAdopted(lost, nil)
 	})
 }
 
@@ -220,41 +230,48 @@ func TestARestoredGroupThatOverrulesADisownedBlockStillLooksForLostOnes(t *testi
 		for _, m := range g.members {
 			m.hear(lost)
 		}
-		g.wantToCarryOn(lost, nil)
+		g.wantToCarryOnOnceAdopted(lost, nil)
 	})
 }
 
+// Its journal begins at the blocks of another signer. With a final one among them, it has forgotten all before that move.
 func TestAGroupThatCarriedOnFromBlocksWhoseOnlyNodeIsLostCanGiveThemUp(t *testing.T) {
 	testmark.Slow(t)
 	for built := range 2 {
-		withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
-			tip := a.seal(2)
-			g.wantNodesAt(tip)
-			lost := g.branchFrom(tip, 3)
-			a.hear(lost)
-			g.restart()
-			for b.leads(); !a.leads(); g.elect(a) {
-				c.leads()
-			}
-			a.seal(2 * built)
-			carriedOnFrom := last(lost).Header
-			g.elect(b)
-			if a.leads(); g.tryToOverrule(b, carriedOnFrom) == nil {
-				g.Fatal("it has given up a block that a member's node has")
-			}
-			a.node.down.Store(true)
-			if made := confirms(20*time.Second, g.members...); made > 0 {
-				g.Fatalf("%d blocks were confirmed", made)
-			}
-			g.wantError(c.obstacle(), "overrule "+carriedOnFrom.Hash().String())
-			g.overrule(b, carriedOnFrom)
-			if next := b.seal(1); next.ParentRef() != tip.Ref() {
-				g.Error("it has built on block", next.ParentRef())
-			}
-			a.node.set(func() { a.node.blocks = newTreeNode().blocks })
-			a.node.down.Store(false)
-			g.elect(a)
-			g.wantNodesAt(a.seal(1))
-		})
+		for _, final := range []bool{false, true} {
+			withGroup(t, false, func(g *fakeGroup, a, b, c *fakeMember) {
+				tip := last(g.publish(network.Genesis.Block().Header, 2)).Header
+				if final {
+					g.finalize(tip)
+				}
+				lost := g.branchFrom(tip, 3)
+				a.hear(lost)
+				a.build()
+				a.seal(2 * built)
+				carriedOnFrom := last(lost).Header
+				g.elect(b)
+				if a.leads(); g.tryToOverrule(b, carriedOnFrom) == nil {
+					g.Fatal("it has given up a block that a member's node has")
+				}
+				a.node.down.Store(true)
+				if made := confirms(20*time.Second, g.members...); made > 0 {
+					g.Fatalf("%d blocks were confirmed", made)
+				}
+				g.wantError(c.obstacle(), "overrule "+carriedOnFrom.Hash().String())
+				g.overrule(b, carriedOnFrom)
+				if !final { // the blocks that are left are no more the group's own than the lost ones
+					confirms(8*time.Second, b, c)
+					g.adoptNamed(tip)
+					g.elect(b)
+				}
+				if next := b.seal(1); next.ParentRef() != tip.Ref() {
+					g.Error("it has built on block", next.ParentRef())
+				}
+				a.node.drop(lost)
+				a.node.down.Store(false)
+				g.elect(a)
+				g.wantNodesAt(a.seal(1))
+			})
+		}
 	}
 }

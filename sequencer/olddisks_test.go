@@ -44,6 +44,10 @@ func TestAGroupOnOldDisksSignsNoRivalOfABlockThatAPeerOfAnyOfItsNodesHas(t *test
 			g.check(hears.SubmitBlock(g.Context(), lost))
 			time.Sleep(5 * time.Second)
 			hears.settling.Store(false)
+			if time.Sleep(8 * time.Second); made.Load() > 0 {
+				g.Fatal("it has gone on without a command")
+			}
+			g.adoptWhileRunning(lost.Header)
 			time.Sleep(8 * time.Second)
 			if made.Load() == 0 {
 				g.Error("the chain does not go on")
@@ -88,6 +92,7 @@ func TestADeposedLeadersBlockThatCommitsAfterAReleaseIsDroppedUnpublished(t *tes
 			g.check(m.journal.Commit(journal.Entry{After: m.journal.State().End, Blocks: []*chain.Block{stale}}))
 		}
 		synctest.Wait()
+		g.check(g.tryToAdopt(b, tip.Header))
 		g.elect(b)
 		if next := b.seal(1); next.ParentRef() != tip.Header.Ref() {
 			g.Error("it has built on block", next.ParentRef())
@@ -205,6 +210,8 @@ func TestAGroupThatHearsOnlyItselfWaitsForAFormerPeerHoweverLongThatIsSilent(t *
 		g.check(c.node.SubmitBlock(g.Context(), lost))
 		time.Sleep(5 * time.Second) // for which a node has had a peer before it names that as heard
 		heard.Store(&[]byte{0, 1, 2, 9})
+		time.Sleep(8 * time.Second)
+		g.adoptWhileRunning(lost.Header)
 		if time.Sleep(8 * time.Second); made.Load() == 0 || rivals.Load() > 0 {
 			g.Errorf("%d blocks were confirmed, of which %d are rivals", made.Load(), rivals.Load())
 		}

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,22 +14,45 @@ import (
 // maxOverruledStep keeps a stolen key from using up the range of weights. Only a certificate passes a heavier header.
 const maxOverruledStep = 1 << 32
 
-// Conflict is the error of a signer that has stopped beside an invalid block of its own, or another signer's header.
+// Conflict is the error of a signer that has stopped beside an invalid block of its own, or a header that its journal lacks.
 // For a rules record that would void its blocks, Block has the height of the first and the record's hash.
-// It cannot tell whether to go on would replace a confirmed block, so it waits for its node to catch up, or for Overrule.
+// It cannot tell whether to go on would replace a confirmed block, so it waits for its node to catch up, or for Overrule or Adopt.
 type Conflict struct {
 	Block  chain.Ref
 	Reason error
 }
 
+// foreignBlock is the reason for a Conflict that Adopt can end too.
+type foreignBlock struct{ error }
+
+func (f foreignBlock) Unwrap() error { return f.error }
+
+// stopBeside is the Conflict at a block that the journal lacks.
+func stopBeside(block chain.Ref, reason error) error { return &Conflict{block, foreignBlock{reason}} }
+
+// unlessBehind takes the advice out of a stop at a block that the journal lacks, unless this member leads. A standby's journal may
+// only be behind, and the block the group's own.
+func (s *Sequencer) unlessBehind(err error) error {
+	if foreign, ok := errors.AsType[foreignBlock](err); ok {
+		if lead, _ := s.log.Lead(); !lead.Mine {
+			return fmt.Errorf("%w; this member does not lead, so that may be a block of the group's that it has yet to get", foreign.error)
+		}
+	}
+	return err
+}
+
 func (c *Conflict) Error() string {
-	return fmt.Sprintf("%v; if that lasts, and the chain is to go on without block %d, run `tessel group overrule %s`, or open a lone signer with that as Overrule",
-		c.Reason, c.Block.Height, c.Block.Hash)
+	without := fmt.Sprintf("the chain is to go on without block %d, run `tessel group overrule %s`", c.Block.Height, c.Block.Hash)
+	if !errors.As(c.Reason, new(foreignBlock)) {
+		return fmt.Sprintf("%v; if that lasts, and %s, or open a lone signer with that as Overrule", c.Reason, without)
+	}
+	return fmt.Sprintf("%v; if that lasts, find out who has signed it: if it and its ancestors are your own, as after a restore, run `tessel group adopt %d:%s`; "+
+		"if they are not, and %s; a lone signer may also be opened with that hash as Adopt or Overrule", c.Reason, c.Block.Height, c.Block.Hash, without)
 }
 
 func (c *Conflict) Unwrap() error { return c.Reason }
 
-// Overrule ends a Conflict, by one entry in the journal. It gives up a block and its descendants, if it is invalid or no node of the signers has it, unless one
+// Overrule ends a Conflict, by one entry in the journal. It gives up a block and its descendants, if no node of the signers takes it or has it, unless one
 // is settled; a lone signer must then call Lead, or be opened again. Or it has the next block outweigh another
 // signer's header, if that adds at most 2^32. Or, given the hash of a rules record that its node has, it forces that.
 // It takes nothing else, and does nothing for one that it has taken before.
@@ -59,6 +81,8 @@ func (c commands) overrule(ctx context.Context, block chain.Hash) error {
 	now := c.journal.State()
 	if c.journal.GaveUp(block) || (slices.Contains([]chain.Hash{now.Overruled.Hash, c.journal.Record().ID().Hash}, block) && block != chain.Hash{}) {
 		return nil
+	} else if block == now.Settled.Hash && now.Settled.Height > 0 {
+		return refusal("overruling", block, errors.New("it is settled, or has been adopted"))
 	}
 	for _, invalid := range []*chain.Header{now.Disowned, c.invalid.Load()} {
 		if invalid != nil && invalid.Hash() == block {
@@ -89,6 +113,8 @@ func (c commands) giveUp(ctx context.Context, now journal.State, invalid *chain.
 	parent := c.journal.Header(invalid.ParentRef())
 	if invalid == now.Disowned {
 		parent, err = now.Base, c.checkUnpublished(ctx, invalid)
+	} else {
+		err = c.checkRefusedByAll(invalid.Ref())
 	}
 	if err == nil && parent == nil {
 		parent, err = c.nodeHeader(ctx, invalid.ParentRef())
@@ -99,14 +125,47 @@ func (c commands) giveUp(ctx context.Context, now journal.State, invalid *chain.
 	return c.leave(invalid, parent)
 }
 
-// giveUpMissing goes back to where the journal was before it carried on from a block that no member's node has any longer.
+// checkRefusedByAll fails unless the other members' nodes have been handed a block, and none has taken it. Any one node may have the wrong rule.
+func (s *Sequencer) checkRefusedByAll(block chain.Ref) error {
+	if err := s.checkNotTaken(block); err != nil {
+		return err
+	}
+	others, _ := s.log.Others()
+	if slices.ContainsFunc(others, func(o journal.Standing) bool { return o.Fit && o.Handed != chain.Ref{} }) {
+		return errors.New("another member has yet to say whether its node takes it; try again")
+	}
+	return nil
+}
+
+// checkNotTaken fails if another member's node has taken one of the journal's blocks.
+func (s *Sequencer) checkNotTaken(block chain.Ref) error {
+	others, _ := s.log.Others()
+	for _, o := range others {
+		if base, _ := s.journal.Path(block, o.Handed); base == block {
+			return fmt.Errorf("another member's node has taken block %s, so one of the two has the wrong rule or genesis file; put that right, or stop its member", block)
+		}
+	}
+	return nil
+}
+
+// giveUpMissing leaves a block that the journal has carried on from, and that no member's node has any longer.
+// It goes back to where the journal was before that, or if that is forgotten, to the last settled or final block.
 func (c commands) giveUpMissing(ctx context.Context, block chain.Ref) error {
-	missing, before := c.journal.Header(block), c.journal.Before(block)
+	missing, before, settled := c.journal.Header(block), c.journal.Before(block), c.next.Settled
 	others, _ := c.log.Others()
-	if missing == nil || before == nil || slices.ContainsFunc(others, func(s journal.Standing) bool { return s.Handed.Height >= block.Height }) {
+	if missing == nil || slices.ContainsFunc(others, func(s journal.Standing) bool { return s.Handed.Height >= block.Height }) {
 		return refusal("overruling", block, errors.New("another member's node has it; connect the members' nodes to each other"))
-	} else if kept, err := c.descends(ctx, before.Ref(), c.next.Settled); !kept {
-		return refusal("overruling", block, cmp.Or(err, fmt.Errorf("block %s is settled", c.next.Settled)))
+	} else if block.Height <= settled.Height {
+		return refusal("overruling", block, fmt.Errorf("block %s is settled", settled))
+	}
+	if before == nil || before.Height < settled.Height || c.journal.Excludes(before.Ref(), settled) {
+		status, err := c.cfg.Node.Status(ctx)
+		if err == nil {
+			before, err = c.nodeHeader(ctx, c.anchor(status))
+		}
+		if err != nil {
+			return refusal("overruling", block, err)
+		}
 	}
 	return c.leave(missing, before)
 }
@@ -124,6 +183,13 @@ func (c commands) leave(given, to *chain.Header) error {
 // findRival looks among the best headers of the signers' nodes for one that can be outweighed.
 func (c commands) findRival(ctx context.Context, status api.Status, block chain.Hash) (_ api.Tip, err error) {
 	known := []api.Tip{status.Best}
+	if block == status.Head.Hash && status.Head != status.Best.Ref() {
+		head, err := c.nodeHeader(ctx, status.Head)
+		if err != nil {
+			return api.Tip{}, err
+		}
+		known = append(known, api.TipOf(head))
+	}
 	others, _ := c.log.Others()
 	for _, s := range append(others, c.silentNodes.get()...) {
 		known = append(known, bestOf(s))
@@ -162,5 +228,8 @@ func (s *Sequencer) noteRefused(first func() *chain.Header, err error) error {
 		return err
 	}
 	s.invalid.Store(first())
+	if taken := s.checkNotTaken(first().Ref()); taken != nil {
+		return fmt.Errorf("%w; but %w", err, taken)
+	}
 	return &Conflict{first().Ref(), err}
 }

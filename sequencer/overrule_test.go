@@ -2,6 +2,8 @@ package sequencer_test
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -250,12 +252,78 @@ func TestALoneSignerThatIsOpenedAgainLeavesAThiefsBlockIfItIsToldTo(t *testing.T
 		tip := m.seal(2)
 		stolen := g.foreignChild(tip, 1)
 		m.hear([]*chain.Block{stolen})
-		m.cfg.Reopened = true
 		g.wantError(g.tryAgain(m), "overrule "+stolen.Header.Hash().String())
-		m.cfg.Reopened, m.cfg.Overrule = false, stolen.Header.Hash()
+		m.cfg.Overrule = stolen.Header.Hash()
 		g.check(g.tryAgain(m))
 		if next := m.seal(1); next.ParentRef() != tip.Ref() {
 			g.Fatal("it has signed a child of block", next.ParentRef())
 		}
+	})
+}
+
+func TestNoBlockIsGivenUpOnTheWordOfOneMembersNode(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		a.seal(1)
+		valid := a.seal(1)
+		g.wantNodesAt(a.seal(1))
+		g.elect(b)
+		b.leads()
+		a.node.set(func() { a.node.invalid = valid.Ref() })
+		time.Sleep(time.Second)
+		if a.leads(); !strings.Contains(fmt.Sprint(a.obstacle()), "wrong rule") || errors.As(a.obstacle(), new(*sequencer.Conflict)) {
+			g.Error("its status says:", a.obstacle())
+		}
+		g.wantError(g.tryToOverrule(a, valid), "another member's node has taken")
+		g.elect(b)
+		if next := b.seal(1); next.Height != valid.Height+2 {
+			g.Error("it has built on block", next.ParentRef())
+		}
+	})
+}
+
+// Its node has had the group's next block from a peer, before its journal has.
+func TestAMemberThatIsBehindAdvisesNoCommandForTheGroupsBlock(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, a, b, _ *fakeMember) {
+		fork := a.seal(1)
+		g.wantNodesAt(a.seal(1))
+		g.elect(b)
+		g.unsurveyed.Store(true)
+		a.node.set(func() { a.node.blocks = newTreeNode().blocks })
+		a.node.down.Store(true)
+		time.Sleep(time.Second)
+		first, err := b.node.Block(g.Context(), api.AtHash(fork.Hash()))
+		g.check(err)
+		a.node.set(func() {
+			for _, block := range []*chain.Block{first, g.foreignChild(fork, 5)} {
+				a.node.blocks[block.Header.Ref()] = block
+			}
+		})
+		a.node.down.Store(false)
+		g.elect(b)
+		if a.leads(); !errors.Is(a.obstacle(), sequencer.ErrNodeBehind) || strings.Contains(a.obstacle().Error(), "tessel group") {
+			g.Error("its status says:", a.obstacle())
+		}
+	})
+}
+
+func TestALoneSignerThatStaysOpenTakesCommandsWhileItCannotTakeOver(t *testing.T) {
+	withRules(t, func(g *fakeGroup, m *fakeMember) {
+		if m.cfg.Group != nil {
+			return
+		}
+		tip := m.seal(2)
+		m.cfg.StayOpen = true
+		m.node.down.Store(true)
+		m.reopen()
+		if err := m.Lead(g.Context()); !errors.Is(err, errDown) || errors.Is(err, sequencer.ErrMustReopen) {
+			g.Fatal("without its node it has answered", err)
+		} else if sealed, _ := m.Extend(g.Context(), emptyDraft()); sealed != nil {
+			g.Fatal("it has signed before it has taken over")
+		}
+		m.node.down.Store(false)
+		stolen := g.spreadChildOf(tip).Header
+		g.wantStopBeside(m, stolen)
+		g.check(m.SubmitRules(g.Context(), recordFor(1, stolen.Height, nextKey), true))
+		g.wantToBuildOn(m, tip)
 	})
 }

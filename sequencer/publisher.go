@@ -177,8 +177,7 @@ func (p *publisher) deliver(ctx context.Context, now journal.State, current, che
 		if best := status.Best.Ref(); err == nil && inDoubt && p.s.mayBeLost(status.Best) {
 			// That block may be confirmed, and the journal's a deposed leader's, or signed while the node was down.
 			if path, err = p.s.pathFromNode(ctx, status, tip); len(path) > 0 && best != path[0].ParentRef() {
-				err = &Conflict{best, fmt.Errorf("%w: it knows of another signer's block %s, which the journal's blocks up to %s would replace; "+
-					"a lone signer gives those up if its journal is removed", ErrNodeBehind, best, tip.Ref())}
+				err = stopBeside(best, fmt.Errorf("%w: it knows of block %s, which the journal lacks, and which the journal's blocks up to %s would replace", ErrNodeBehind, best, tip.Ref()))
 			}
 		}
 		if err != nil {
@@ -211,7 +210,7 @@ func (p *publisher) isVouched(now journal.State) bool {
 // failure is the error of the latest delivery, unless that was only withheld.
 func (p *publisher) failure() error {
 	if d, _ := p.latest(); d.err != errWithheld {
-		return d.err
+		return p.s.unlessBehind(d.err)
 	}
 	return nil
 }

@@ -21,7 +21,6 @@ func TestRecordsUnwindsAndRestartsInAnyOrderGiveUpOnlyTheBlocksThatTheyName(t *t
 		withRules(t, func(g *fakeGroup, m *fakeMember) {
 			random, rules, settled := rand.New(rand.NewPCG(seed, 2)), ruledGenesis(), uint64(0)
 			path := []*chain.Header{rules.Block().Header, m.seal(1)}
-			signed := slices.Clone(path) // to which a lone signer goes back if no block follows an Unwind
 			var steps []string
 			lead := func() {
 				for tries := 0; !m.leads(); tries++ {
@@ -43,7 +42,6 @@ func TestRecordsUnwindsAndRestartsInAnyOrderGiveUpOnlyTheBlocksThatTheyName(t *t
 						lead()
 						path = append(path, m.seal(1))
 					}
-					signed = slices.Clone(path)
 				case "unwind":
 					lead()
 					g.check(m.Unwind(path[height]))
@@ -72,17 +70,11 @@ func TestRecordsUnwindsAndRestartsInAnyOrderGiveUpOnlyTheBlocksThatTheyName(t *t
 						g.Fatalf("seed %d: after %v: %v", seed, steps, err)
 					}
 					rules, _ = rules.With(r)
-					if from < uint64(len(path)) {
-						signed = path[:from]
-					}
-					path, signed = path[:min(int(from), len(path))], signed[:min(int(from), len(signed))]
+					path = path[:min(int(from), len(path))]
 				case "restart":
 					time.Sleep(time.Second)
 					for _, m := range g.members {
 						m.restartUnder(ruledGenesis())
-					}
-					if m.cfg.Group == nil {
-						path = slices.Clone(signed)
 					}
 				case "elect":
 					m = g.members[random.IntN(len(g.members))]

@@ -21,7 +21,7 @@ import (
 type prunedNode struct{ *fakeNode }
 
 func (n prunedNode) Block(ctx context.Context, at api.BlockID) (*chain.Block, error) {
-	if *at.Height <= n.final {
+	if at.Height != nil && *at.Height <= n.final {
 		return nil, api.ErrPruned
 	}
 	return n.fakeNode.Block(ctx, at)

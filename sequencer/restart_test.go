@@ -1,10 +1,13 @@
 package sequencer_test
 
 import (
+	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -22,6 +25,7 @@ import (
 	"github.com/tessel-network/tessel/node"
 	"github.com/tessel-network/tessel/seal"
 	"github.com/tessel-network/tessel/sequencer"
+	"github.com/tessel-network/tessel/sequencer/group"
 )
 
 // restartRig is a sequencer's own node and one other node, both real, and a signer that
@@ -272,4 +276,33 @@ func TestTwoSequencersCannotShareOneJournal(t *testing.T) {
 	}
 	files, _ := filepath.Glob(filepath.Join(config.Journal, "*.signed"))
 	t.Errorf("they signed %v, and the journal has %d file", signed, len(files))
+}
+
+func TestALoneSignerTakesCommandsWhileItsOpenWaits(t *testing.T) {
+	testmark.Slow(t)
+	node := newTreeNode()
+	cfg := sequencer.Config{Genesis: network.Genesis, Key: network.SequencerKey, Node: node, Journal: t.TempDir()}
+	g := newFakeGroup(t)
+	first, err := sequencer.Open(t.Context(), cfg)
+	g.check(err)
+	own, err := first.Extend(t.Context(), emptyDraft())
+	g.check(errors.Join(err, first.Close()))
+	stolen := g.foreignChild(own[0].Header, 1)
+	g.check(node.SubmitBlock(t.Context(), stolen))
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var operator sync.WaitGroup
+	operator.Go(func() {
+		for ctx.Err() == nil && group.At(cfg.Journal).Overrule(ctx, stolen.Header.Hash()) != nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+	second, err := sequencer.Open(t.Context(), cfg)
+	cancel()
+	operator.Wait()
+	g.check(err)
+	defer second.Close()
+	if second.Head().Ref() != own[0].Header.Ref() {
+		t.Error("it has opened at block", second.Head().Ref())
+	}
 }

@@ -29,7 +29,7 @@ const (
 )
 
 var (
-	errRuledOut  = errors.New("finality has ruled out the signer's last block; a group carries on from its leader's node's head, and a lone signer once it is opened again")
+	errRuledOut  = errors.New("finality has ruled out the signer's last block; a group goes over to the final branch by itself, and a lone signer once it is opened again")
 	errNoContact = fmt.Errorf("%w: it has known other nodes, and for the last %s has not been hearing a majority of its pins, or any peer if it has no pins, "+
 		"so the chain may have blocks that the journal lacks; bring them back, check that they have its genesis file, or take out a pin that is gone (tessel peers remove); "+
 		"if this is a chain's only node, or no disk was restored and no other signer has run, open with AllowIsolated",
@@ -86,22 +86,6 @@ func (s *Sequencer) mayBeLost(best api.Tip) bool {
 	return best.Weight > 0 && !s.isOverruled(best.Ref()) && s.journal.Recall(best.Ref()) == nil
 }
 
-// checkRivals fails if a node's status shows that a child of head might be a rival of another
-// signer's block.
-func (s *Sequencer) checkRivals(status api.Status, head *chain.Header) error {
-	final, best := status.Certified, status.Best
-	switch {
-	case status.State == api.Halted:
-		return fmt.Errorf("the sequencer's node has halted: %s", status.Reason)
-	case final.Height > head.Height, final.Height == head.Height && final.Height > 0 && final != head.Ref():
-		return fmt.Errorf("%w: block %s is final, and the sequencer would build on block %s", ErrNodeBehind, final, head.Ref())
-	case best.Weight > 0 && best.Beats(api.TipOf(head)) && !s.isOverruled(best.Ref()) && !s.isOwn(best.Ref()):
-		return &Conflict{best.Ref(), fmt.Errorf("%w: it knows of block %s, which beats the sequencer's block %s%s",
-			ErrNodeBehind, best.Ref(), head.Ref(), s.journal.VouchedClause(highestFinal(status)))}
-	}
-	return nil
-}
-
 func pause(ctx context.Context, d time.Duration) error {
 	select {
 	case <-ctx.Done():
@@ -152,13 +136,35 @@ func (s *Sequencer) pathFromNode(ctx context.Context, status api.Status, tip *ch
 			}
 		}
 		e, ok := s.journal.Find(want)
+		if !ok && s.journal.Header(want) != nil && s.nodeHasLeft(ctx, want) {
+			if kept, err := s.descends(ctx, want, status.Finalized); kept {
+				slices.Reverse(path)
+				return path, nil
+			} else if err == nil {
+				return nil, errRuledOut
+			}
+		}
 		if !ok {
 			err := fmt.Errorf("%w: block %s was signed, but the node is at block %s and lacks block %s or has rejected it", ErrNodeBehind, tip.Ref(), status.Head, want)
-			if s.journal.Header(want) != nil && s.journal.Before(want) != nil {
+			if s.journal.Header(want) != nil {
 				err = &Conflict{want, missingBlock{err}}
 			}
 			return nil, err
 		}
 		path, want = append(path, e), e.ParentRef()
 	}
+}
+
+// nodeHasLeft reports whether the node has a block that is off its head's chain, as when a thief's branch has won.
+func (s *Sequencer) nodeHasLeft(ctx context.Context, block chain.Ref) bool {
+	_, err := s.cfg.Node.Block(ctx, api.AtHash(block.Hash))
+	return err == nil
+}
+
+// replacedClause ends an error about a block that the signers need, and that is not on the node's chain.
+func (s *Sequencer) replacedClause(ctx context.Context, block chain.Ref) string {
+	if !s.nodeHasLeft(ctx, block) {
+		return ""
+	}
+	return "; if the block is your own, and another signer's branch has replaced it there, force a certificate for it"
 }

@@ -21,7 +21,7 @@ import (
 type rebuiltNode struct{ prunedNode }
 
 func (n rebuiltNode) Header(ctx context.Context, at api.BlockID) (*chain.Header, error) {
-	if 0 < *at.Height && *at.Height < n.final {
+	if at.Height != nil && 0 < *at.Height && *at.Height < n.final {
 		return nil, api.ErrPruned
 	}
 	return n.prunedNode.Header(ctx, at)
@@ -91,6 +91,7 @@ func TestAJournalOfAnotherBranchDoesNotStandInForANodesHeaders(t *testing.T) {
 		r.state = atFork
 		r.sealBlocks(5)
 		r.cfg.FS, r.cfg.Node, r.node.final = old, rebuiltNode{prunedNode{r.node}}, 4
+		r.cfg.Adopt = r.Head().Hash()
 		if _, err := r.tryOpen(r.cfg); !errors.Is(err, api.ErrPruned) {
 			r.Fatal(err)
 		}
@@ -121,6 +122,7 @@ func TestASequencerOpensAfterItsJournalFailedBelowAHeightThatWasCalledFinal(t *t
 		if r.inGroup { // a majority had saved it before the journal failed
 			last = r.Head()
 			synctest.Wait() // for the node to have it, since this member has no log to get it from again
+			r.cfg.Adopt = last.Hash()
 		}
 		r.check(r.Close())
 		full = false

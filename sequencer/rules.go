@@ -132,10 +132,7 @@ func (m *member) commitRules(ctx context.Context, r *chain.Record, force, public
 	if !voids {
 		return commands{m}.decide(ctx, decisions)
 	}
-	outcome := m.append(journal.Entry{Decisions: &decisions})
-	a.tip, a.moves = nil, a.moves+1 // takeOver gives up the void blocks
-	defer m.reign.Store(nil)
-	return outcome()
+	return m.decideAndRetake(decisions) // which gives up the void blocks
 }
 
 // ownRules is a copy of the journal's rules, without a record of other rules keys than those of this member's genesis file.
@@ -312,9 +309,16 @@ func (v voidsConfirmed) Error() string {
 var errOtherRulesKeys = errors.New("the journal has a rules record of other rules keys than its genesis file lists; restart it and its node with the chain's current file, which must hold a record")
 
 // shareRules hands the node the journal's rules record, if it has one that this member can check.
+// A node takes a record's certificate only with a new finality key, so one for the settled block is also submitted by itself.
 func (s *Sequencer) shareRules(ctx context.Context) error {
-	if r := s.journal.Record(); r != nil {
-		return s.cfg.Node.SubmitRules(ctx, r, true)
+	r := s.journal.Record()
+	if r == nil {
+		return nil
+	} else if err := s.cfg.Node.SubmitRules(ctx, r, true); err != nil {
+		return err
+	}
+	if c := r.FinalityCertificate(); c != nil && c.Block == s.journal.State().Settled {
+		_ = s.cfg.Node.ForceCertificate(ctx, c) // the record stands without it, and signers that need it stop and say so
 	}
 	return nil
 }

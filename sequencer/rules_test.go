@@ -370,7 +370,7 @@ func TestAJournalThatCatchesUpFromAnExportTakesTheBlocksOfKeysThatItLearnsLast(t
 		empty, err := journal.Open(vfs.NewMem(), "/", ruledGenesis())
 		g.check(err)
 		entries, _ := m.journal.Export(0)
-		g.check(empty.Import(entries))
+		g.check(errors.Join(empty.Import(entries), entries.Close()))
 		if now := empty.State(); now.Base.Ref() != tip.Ref() || now.End != m.journal.State().End || !slices.Equal(empty.Record().Encode(), m.journal.Record().Encode()) {
 			g.Errorf("it ends at %+v", now)
 		}
@@ -618,7 +618,7 @@ func TestARestoredGroupTakesNoRotationUntilItKnowsHowFarTheChainHasCome(t *testi
 			m.node.settling.Store(false)
 			m.hear(lost)
 		}
-		g.wantToCarryOn(lost, nil)
+		g.wantToCarryOnOnceAdopted(lost, nil)
 	})
 }
 

@@ -186,7 +186,7 @@ func (s *Sequencer) resetState(proof error) (err error) {
 		err = s.openState()
 	}
 	if err != nil {
-		s.failed = fmt.Errorf("emptying the state: %w; the sequencer must be opened again", err)
+		s.failed = fmt.Errorf("emptying the state: %w; %w", err, ErrMustReopen)
 	}
 	return s.failed
 }

@@ -145,13 +145,26 @@ func TestNoUnwindGoesBelowABlockThatTheNodeHasJustFinalized(t *testing.T) {
 	})
 }
 
-func TestALoneSignerThatIsOpenedBeforeItsNextBlockCarriesOnFromTheHeadThatItLeft(t *testing.T) {
-	withGroup(t, false, func(g *fakeGroup, a, _, _ *fakeMember) {
-		a.goAlone()
-		fork, tip := a.seal(1), a.seal(2)
-		g.check(a.Unwind(fork))
-		if a.reopen(); a.Head().Ref() != tip.Ref() {
-			g.Error("it is at block", a.Head().Ref())
-		}
-	})
+func TestNoRestartTakesBackAnUnwind(t *testing.T) {
+	for _, invalidNext := range []bool{false, true} {
+		withEitherSigner(t, func(g *fakeGroup, m *fakeMember) {
+			fork := m.seal(1)
+			g.wantNodesAt(m.seal(3))
+			g.check(m.Unwind(fork))
+			if invalidNext {
+				invalid := m.seal(1)
+				for _, m := range g.members {
+					m.node.set(func() { m.node.invalid = invalid.Ref() })
+				}
+				time.Sleep(time.Second)
+				g.wantStopAt(m, invalid)
+				g.overrule(m, invalid)
+			}
+			g.check(g.tryAgain(m))
+			next := m.seal(1)
+			if g.wantNodesAt(next); next.ParentRef() != fork.Ref() {
+				g.Error("it has built on block", next.ParentRef())
+			}
+		})
+	}
 }

@@ -33,7 +33,10 @@ func TestAGroupThatCarriedOnFromAVoidSignatureGoesOnWithTheRightFile(t *testing.
 					}
 					m.restartWith(rotatedAt(3), nextKey)
 				}
-				g.elect(a)
+				if g.elect(a); c.length > 5 && c.final < c.length { // the journal has never had the last blocks
+					confirms(8*time.Second, g.members...)
+					g.adoptNamed(last(blocks).Header)
+				}
 				if confirms(20*time.Second, g.members...) == 0 {
 					g.Fatal("the chain does not go on:", a.obstacle())
 				}

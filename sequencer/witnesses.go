@@ -24,7 +24,7 @@ func (m *member) checkWitnesses(status api.Status) error {
 		return errNoContact
 	}
 	if status.Best.Ref() != status.Head && m.mayBeLost(status.Best) {
-		return &Conflict{status.Best.Ref(), fmt.Errorf("%w: it knows of block %s, which the journal lacks, and has not applied it", ErrNodeBehind, status.Best.Ref())}
+		return stopBeside(status.Best.Ref(), fmt.Errorf("%w: it knows of block %s, which the journal lacks, and has not applied it", ErrNodeBehind, status.Best.Ref()))
 	}
 	others, majority := m.log.Others()
 	mayWait := m.mayWait()
@@ -50,7 +50,7 @@ func (m *member) checkOtherNodes(status api.Status, others []journal.Standing, m
 		best := bestOf(s)
 		switch {
 		case best.Beats(status.Best) && m.mayBeLost(best):
-			return &Conflict{s.Best, fmt.Errorf("%w: another member's node knows of block %s, which the journal lacks", ErrNodeBehind, s.Best)}
+			return stopBeside(s.Best, fmt.Errorf("%w: another member's node knows of block %s, which the journal lacks", ErrNodeBehind, s.Best))
 		case s.Listening && mayWait:
 			return fmt.Errorf("%w, whose nodes have yet to hear their peers", errAwaitsOthers)
 		}

@@ -127,8 +127,8 @@ func (s groupSettle) Run(ctx context.Context, c *groupCommand, out io.Writer) er
 type groupAdopt groupSettle
 
 func (groupAdopt) Help() string {
-	return "The signers cannot tell blocks that they have lost from those of a stolen key, so finality waits for your word. " +
-		"No rules record voids an adopted block, so read docs/signers.md first."
+	return "The signers cannot tell blocks that they have lost from those of a stolen key, so they wait for your word. " +
+		"They give up any blocks of their own that are off the adopted chain. No rules record voids an adopted block, so read docs/signers.md first."
 }
 
 func (a groupAdopt) Run(ctx context.Context, c *groupCommand, out io.Writer) error {

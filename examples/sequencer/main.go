@@ -37,6 +37,7 @@ var (
 	// can have run. See journal/bugs/B722-signing-on-an-isolated-node.md.
 	allowIsolated = flag.Bool("allow-isolated", false, "sign even if the node hears no peer, or too few of its pins (AllowIsolated)")
 	overrule      = flag.String("overrule", "", "the hash of a block at which the sequencer has stopped, and that it is to go on without")
+	adopt         = flag.String("adopt", "", "the hash of a block at which the sequencer has stopped, and that is your own; it goes on from there")
 	sequencerKey  = flag.String("sequencer", "sequencer.key", "the key that signs blocks")
 	moreKeys      = flag.String("keys", "keys", "a directory for the keys that a rules record brings in; it is read when one is needed")
 	finalityKey   = flag.String("finality", "finality.key", "the key that signs finality")
@@ -62,15 +63,15 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var overruled chain.Hash
-	if *overrule != "" {
-		if err := overruled.UnmarshalText([]byte(*overrule)); err != nil {
+	var overruled, adopted chain.Hash
+	for hash, text := range map[*chain.Hash]string{&overruled: *overrule, &adopted: *adopt} {
+		if err := hash.UnmarshalText([]byte(text)); text != "" && err != nil {
 			return err
 		}
 	}
 	node := client.New(*submit)
 	s, err := sequencer.Open(ctx, sequencer.Config{Genesis: genesis, Key: blockKey, Keys: seal.KeysIn(*moreKeys), Node: node, Stream: *stream, Journal: *journal, Dir: *state,
-		AllowIsolated: *allowIsolated, Overrule: overruled})
+		AllowIsolated: *allowIsolated, Overrule: overruled, Adopt: adopted})
 	if err != nil {
 		return err
 	}

@@ -1,8 +1,6 @@
 # B4441. A revocation without a certificate keeps the branch that the thief chose
 
-**Open.** If a thief of the sequencer's key builds on blocks that the signers had unwound, and they then restart, a forced revocation that has no certificate keeps those blocks and loses the ones that had replaced them. Follow [the runbook](../../docs/keys.md#revoke-a-stolen-key), whose record has one.
-
-Kind: data. Promise: P90.
+**Fixed.** Signers no longer move to a thief's branch, so a revocation finds them on their own.
 
 ## How it showed
 
@@ -13,11 +11,10 @@ With the runbook's record the confirmed blocks became final, in both runs. With 
 
 Once the thief's block is void, the chain has no block that the journal lacks, so nothing asks for an adoption.
 
-## Why it stays
+## Fix
 
-P90 lets a forced record replace confirmed blocks, but here the thief chooses which, and the operator is not told. The signers cannot simply go back to where they were before the move: after a restore, the void block's ancestors may be confirmed blocks that they have lost.
-The journal does not record which blocks an `Unwind` left, only that it moved. Refusing all that it may have left would stop finality after any two ordinary unwinds.
+It first stayed open, since the journal does not record which blocks an `Unwind` has left, and after a restore the void block's ancestors may be lost ones. [The rule that ended the move](../signers-only-extend.md) ended this too.
 
 ## Test
 
-`sequencer.TestARevocationWithoutACertificateSettlesNoUnwoundBlock`.
+`sequencer.TestARevocationWithoutACertificateGoesOnFromTheSignersOwnBlock`, which has this story among six.

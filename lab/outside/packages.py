@@ -83,13 +83,13 @@ class Signer:
         self.node, self.disk, self.user = Node(net, name + "-node", **flags).start(), net.disk(f"{net.dir}/{name}"), None
         self.make, self.head, self.journal = mixed(12, 300, 0.02), None, self.disk.path + "/journal"
 
-    def open(self, seconds=60):
+    def open(self, seconds=60, **settings):
         """Returns the error, if Open still fails by then."""
         deadline = time.time() + seconds
         self.user = User(self.net, self.program, "signer")
         while True:
             r = self.user.ask("open", nodes=[f"{self.node.ip}:{SUBMIT_PORT}"], journal=self.journal, dir=self.disk.path + "/state",
-                              stream=random.random() < 0.5, isolated=self.isolated)
+                              stream=random.random() < 0.5, isolated=self.isolated, **settings)
             if "error" not in r:
                 break
             if time.time() > deadline:
@@ -99,6 +99,13 @@ class Signer:
         self.head = self.ledger.find(r["head"], self.node)
         counts["opened"] += 1
         expect(not self.ledger.confirmed.beats(self.head), "P64 P68 carries on below a confirmed block", self.head, self.ledger.confirmed)
+
+    def open_adopting(self, block: model.Block) -> str | None:
+        """Is open for a signer whose journal lacks a block. It must first stop, and name that."""
+        if self.journal:
+            error = self.open(0)
+            expect(error and f"adopt {block.height}:{hexed(block.hash)}" in error, "P68 it does not stop at another signer's block", error)
+        return self.open(20, adopt=hexed(block.hash))
 
     def sign(self, op="seal", count=1, weight=1):
         """Returns the reply, or None if the process has ended."""
@@ -186,7 +193,7 @@ def signer_state(net, args):
 
 @scenario
 def overtaken_signer(net, args):
-    """A signer whose node is down signs blocks that nobody sees, and a standby takes over. It is told which height is final (not with --size 1), and must open again (P68)."""
+    """A signer whose node is down signs blocks that nobody sees, and a standby takes over. It is told which height is final (not with --size 1), and must open again once that is adopted (P68)."""
     program, ledger = built(net, "user"), Ledger(net)
     first, standby = [Signer(net, ledger, program, name, False, history="all") for name in "ab"]
     assert not first.open() and "error" not in first.sign("extend", 5) and at(net.source, first.head)
@@ -199,7 +206,7 @@ def overtaken_signer(net, args):
         first.user.ask("finalize", height=10)
     say("the first signer says:", first.sign().get("error"))
     first.user.ask("close")
-    expect(not (error := first.open(20)), "P68 the sequencer cannot be opened", error)
+    expect(not (error := first.open_adopting(standby.head)), "P68 the sequencer cannot be opened", error)
 
 
 @scenario
@@ -220,7 +227,7 @@ def overtaken_unawares(net, args):
     assert at(first.node, standby.head, live=False)
     say("the first signer says:", first.sign().get("error"))
     first.user.ask("close")
-    expect(not (error := first.open(20)), "P68 the sequencer cannot be opened", error)
+    expect(not (error := first.open_adopting(standby.head)), "P68 the sequencer cannot be opened", error)
 
 
 class Reader:

@@ -191,7 +191,9 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 	case opTrust:
 		err = g.operator.trust(ctx)
 	case opSettle:
-		if err = g.CheckFormat(journal.DecisionsFormat); err == nil { // since an older leader would not say why
+		if err = g.CheckFormat(journal.DecisionsFormat); err == nil && r.Force { // since an older leader would not say why
+			err = g.operator.endStop(ctx, r)
+		} else if err == nil {
 			err = g.operator.atLeader(ctx, r)
 		}
 	case opRules:
@@ -199,7 +201,7 @@ func (g *Group) handle(ctx context.Context, r request) (reply response, err erro
 			err = g.operator.atLeader(ctx, r)
 		}
 	case opOverrule:
-		err = g.operator.overrule(ctx, r)
+		err = g.operator.endStop(ctx, r)
 	case opHandover, opAdd, opRemove:
 		err = g.operator.atLeader(ctx, r)
 	default:

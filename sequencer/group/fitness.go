@@ -100,26 +100,6 @@ func (g *Group) Current() bool {
 	return needed <= 0
 }
 
-// Restarted implements journal.Log.
-func (g *Group) Restarted() bool {
-	own, _ := g.standing()
-	members, last := g.ownRoster(), []journal.Standing{own}
-	g.fitness.mu.Lock()
-	defer g.fitness.mu.Unlock()
-	for _, s := range members.voters() {
-		last = append(last, g.fitness.others[s.Member.String()].Standing)
-	}
-	needed := members.majority()
-	for _, s := range last {
-		if s.Released {
-			return true
-		} else if s.Current {
-			needed--
-		}
-	}
-	return needed > 0
-}
-
 // Released implements journal.Log.
 func (g *Group) Released() bool {
 	own, _ := g.standing()
@@ -220,8 +200,7 @@ func (f *fitness) fitFirst(heirs roster) roster {
 	return append(first, rest...)
 }
 
-// passUnattendedLead gives the lead to a member with a sequencer while this one has none, and to a fit one
-// while this one's journal has lost a file. An open sequencer sees to any other obstacle itself.
+// passUnattendedLead gives the lead to a member with a sequencer while this one has none. An open sequencer sees to that itself.
 func (g *Group) passUnattendedLead() {
 	for g.pause(retryPause) {
 		if lead, _ := g.Lead(); !lead.Mine {
@@ -231,8 +210,6 @@ func (g *Group) passUnattendedLead() {
 		others, _ := g.Others()
 		if !own.Open && slices.ContainsFunc(others, func(s journal.Standing) bool { return s.Open }) {
 			_ = g.PassLead(g.ctx) // it is tried again
-		} else if g.holdings.check() != nil && slices.ContainsFunc(others, func(s journal.Standing) bool { return s.Fit }) {
-			_ = g.succession.passLead(g.ctx, "", true)
 		}
 	}
 }

@@ -22,23 +22,9 @@ func TestAGroupIsNotCurrentFromAMajoritysRestartUntilItsNextEntry(t *testing.T) 
 			t.Error("a member vouches for disks that may be old")
 		}
 	}
-	for _, m := range c.machines {
-		c.eventually("it knows of the restart", m.group().Restarted)
-	}
 	c.commit(1)
 	for _, m := range c.machines {
 		c.eventually("the group is current", m.group().Current)
-	}
-}
-
-func TestASilentMajorityIsNotTakenForOneThatHasRestarted(t *testing.T) {
-	c := runningCluster(t, 3)
-	c.commit(1)
-	g := c.machines[2].group()
-	c.eventually("the group is current", g.Current)
-	c.kill(c.machines[:2]...)
-	if c.eventually("it is in doubt", func() bool { return !g.Current() }); g.Restarted() {
-		t.Error("it would carry on from a thief's blocks")
 	}
 }
 

@@ -34,17 +34,17 @@ func obey(ctx context.Context, sequencer journal.Commands, r request) error {
 	return rejection{fmt.Errorf("this is a lone signer's journal, and the command %q is for a group", r.Op)}
 }
 
-// overruleTime outlasts a round of the lead, which members that have stopped pass on every 2 s.
-const overruleTime = 5 * time.Second
+// endStopTime outlasts a round of the lead, which members that have stopped pass on every 2 s.
+const endStopTime = 5 * time.Second
 
-// overrule tries each leader for a while.
-func (o *operator) overrule(ctx context.Context, r request) error {
+// endStop tries each leader for a while, with overrule or adopt.
+func (o *operator) endStop(ctx context.Context, r request) error {
 	for began := time.Now(); ; {
 		err := o.atLeader(ctx, r)
 		if err != nil && strings.Contains(err.Error(), unknownCommand) {
 			err = rejection{fmt.Errorf("the leader runs release %s, which cannot overrule; upgrade it", oldestRelease)}
 		}
-		if !errors.Is(err, journal.ErrRejected) || r.Forwarded || time.Since(began) > overruleTime || ctx.Err() != nil || !o.pause(retryPause) {
+		if !errors.Is(err, journal.ErrRejected) || r.Forwarded || time.Since(began) > endStopTime || ctx.Err() != nil || !o.pause(retryPause) {
 			return err
 		}
 	}

@@ -102,6 +102,7 @@ func TestAReleaseGoesOnFromAJournalWhoseTransferWasCut(t *testing.T) {
 			c.commit(3)
 			c.settle()
 			entries, _ := source.group().Journal().Export(0)
+			defer entries.Close()
 			c.kill(c.machines...)
 			c.start(ahead)
 			if err := ahead.group().Journal().Import(entries); err != nil {

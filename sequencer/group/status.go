@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -50,6 +51,7 @@ func (g *Group) status(heard answers) Status {
 	var voting int
 	var leaderTerm uint64
 	var unfit []string
+	var final chain.Ref
 	for _, s := range members {
 		theirs, ok := heard.from(s.Member)
 		if s.Member.ID() == g.self.ID() {
@@ -80,11 +82,13 @@ func (g *Group) status(heard answers) Status {
 		if theirs.Unfit != "" {
 			unfit = append(unfit, m.Address)
 		}
+		if theirs.Standing.Finalized.Height > final.Height {
+			final = theirs.Standing.Finalized
+		}
 		status.Members = append(status.Members, m)
 	}
-	// In an earlier format nothing is settled. A block whose file this member has lost is no other signer's.
-	if tip := g.Journal().State().Base; tip != nil && status.Format >= journal.DecisionsFormat && g.holdings.check() == nil {
-		if err := g.Journal().CheckSigned(tip.Ref(), heard.finalized()); err != nil {
+	if tip := g.Journal().State().Base; tip != nil && status.Format >= journal.DecisionsFormat { // before which nothing is settled
+		if err := g.Journal().CheckSigned(tip.Ref(), final); err != nil {
 			status.Unadopted = err.Error()
 		}
 	}

@@ -45,9 +45,6 @@ func (s *Solo) Vouch(current bool) { s.current.Store(current) }
 // Current implements Log.
 func (s *Solo) Current() bool { return s.current.Load() }
 
-// Restarted implements Log.
-func (s *Solo) Restarted() bool { return !s.Current() }
-
 // Obey implements Log.
 func (s *Solo) Obey(c Commands) { s.commands.Store(&c) }
 

@@ -35,8 +35,9 @@ func StatusOf(c stages.Status, peers api.PeerCounts, addresses []string) api.Sta
 		gaps = append(gaps, api.Span(gap))
 	}
 	var rules chain.RecordID
+	var finalityKey chain.Bytes
 	if c.Genesis != nil {
-		rules = c.Genesis.Record().ID()
+		rules, finalityKey = c.Genesis.Record().ID(), chain.Bytes(c.Genesis.CurrentFinalityKey())
 	}
 	return api.Status{
 		Rules:     rules.Number,
@@ -54,6 +55,8 @@ func StatusOf(c stages.Status, peers api.PeerCounts, addresses []string) api.Sta
 		Gaps:      gaps,
 		Peers:     peers,
 		Addresses: addresses,
+
+		FinalityKey: finalityKey,
 	}
 }
 

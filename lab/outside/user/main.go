@@ -25,6 +25,7 @@ type order struct {
 	Drafts                    []draft
 	Header, Data              chain.Bytes
 	Height                    uint64
+	Adopt                     chain.Hash
 
 	Filter api.Filter
 
