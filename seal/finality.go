@@ -117,7 +117,7 @@ func (w *Watcher) followRules(ctx context.Context, node WatcherNode) error {
 	}
 	i := slices.IndexFunc(keys, isListed)
 	if i < 0 {
-		return fmt.Errorf("rules record %s has the finality key %s, which the watcher lacks; give it that as Key, or by Keys", r.ID(), r.FinalityKey)
+		return fmt.Errorf("rules record %s has the finality key %#x, which the watcher lacks; give it that as Key, or by Keys", r.ID(), r.FinalityKey)
 	}
 	w.retired, w.Key = append(w.retired, w.Key.Public()), keys[i]
 	if c := r.FinalityCertificate(); c != nil && w.ownLast {
@@ -130,7 +130,7 @@ func (w *Watcher) followRules(ctx context.Context, node WatcherNode) error {
 func (w *Watcher) checkKey(ctx context.Context, node WatcherNode) error {
 	status, err := statusOf(ctx, node)
 	if key := ed25519.PublicKey(status.FinalityKey); len(key) > 0 && !key.Equal(w.Key.Public()) {
-		return fmt.Errorf("%w: the node takes certificates of the finality key %s, which the watcher lacks; give it that as Key", chain.ErrMismatch, status.FinalityKey)
+		return fmt.Errorf("%w: the node takes certificates of the finality key %#x, which the watcher lacks; give it that as Key", chain.ErrMismatch, status.FinalityKey)
 	}
 	return err
 }

@@ -57,7 +57,7 @@ func (c *Config) find(public []byte) crypto.Signer {
 func (c *Config) checkKeysFrom(genesis *chain.Genesis, height uint64) error {
 	for _, s := range genesis.Sequencers {
 		if at := max(s.FromHeight, height); c.find(genesis.SequencerKey(at)) == nil {
-			return fmt.Errorf("the signer lacks the key %s, which the rules record lists for block %d; give that to every signer, by Config.Keys", chain.Bytes(genesis.SequencerKey(at)), at)
+			return fmt.Errorf("the signer lacks the key %#x, which the rules record lists for block %d; give that to every signer, by Config.Keys", []byte(genesis.SequencerKey(at)), at)
 		}
 	}
 	return nil
