@@ -31,4 +31,4 @@ None but the last was built.
 - An adopted block is settled, so no `Unwind` passes it. To keep that freedom, adopt it only once the parent chain has it.
 - An operator who adopts a thief's block loses what the bug lost. The command names one hash, so it covers nothing that the thief adds later.
 - Signers still confirm blocks on top of a thief's, and the revocation gives those up.
-- With `NoJournal` there is no record, and no check. Nor does it bind a watcher of `28fb20fa`, or `Watcher.Finalize`, which do not settle.
+- With `NoJournal` there was no check, until [B5008](bugs/B5008-no-journal-settled-anything.md). The rule does not bind a watcher of `28fb20fa`, or `Watcher.Finalize`, which do not settle.

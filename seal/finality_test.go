@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -256,7 +257,7 @@ func TestAWatcherGoesOverToTheRecordsFinalityKeyAndForgetsTheOldKeysCertificate(
 		} else if restarts {
 			watcher = watcherIn(disk, "watcher")
 		}
-		if err := watcher.Certify(t.Context(), node, settled); err == nil || !strings.Contains(err.Error(), "which the watcher lacks") {
+		if err := watcher.Certify(t.Context(), node, settled); err == nil || !strings.Contains(err.Error(), fmt.Sprintf("%#x, which the watcher lacks", public)) {
 			t.Fatal("without the key it has answered", err)
 		}
 		watcher.Keys = func() []crypto.Signer { return []crypto.Signer{next} }

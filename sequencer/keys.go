@@ -49,7 +49,7 @@ func (m *member) recordKeys() {
 // It also fails while the members that it has heard leave open whether a majority has gone over to another file.
 func (m *member) checkAgreed(height uint64) error {
 	if rules := m.journal.State().Rules; rules != nil && rules.Record != nil {
-		if rules.RulesKeys != m.cfg.Genesis.Rules.ID() {
+		if rules.RulesKeys != m.cfg.Genesis.Rules.ID() && rules.Record.ID() != m.cfg.Genesis.Record().ID() {
 			return errOtherRulesKeys
 		}
 		return nil

@@ -146,7 +146,9 @@ func (s *Sequencer) pathFromNode(ctx context.Context, status api.Status, tip *ch
 		}
 		if !ok {
 			err := fmt.Errorf("%w: block %s was signed, but the node is at block %s and lacks block %s or has rejected it", ErrNodeBehind, tip.Ref(), status.Head, want)
-			if s.journal.Header(want) != nil {
+			if settled := s.journal.State().Settled; s.journal.Header(want) != nil && want.Height <= settled.Height {
+				err = fmt.Errorf("%w; block %s is settled, so the signers wait for a node that has it", err, settled)
+			} else if s.journal.Header(want) != nil {
 				err = &Conflict{want, missingBlock{err}}
 			}
 			return nil, err

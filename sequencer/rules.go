@@ -63,12 +63,18 @@ func (c *Config) checkKeysFrom(genesis *chain.Genesis, height uint64) error {
 	return nil
 }
 
-// checkLaterKeys fails unless the signer has every key that the journal's rules record lists above a tip.
-func (s *Sequencer) checkLaterKeys(tip *chain.Header) error {
+// lastKeyFrom is the lowest height, from a given one, that has the last key. A signer that does not know how far the chain has come
+// asks for no earlier key, which may be a stolen one. Its takeover checks the key that it then needs.
+func lastKeyFrom(genesis *chain.Genesis, height uint64) uint64 {
+	return max(height, genesis.Sequencers[len(genesis.Sequencers)-1].FromHeight)
+}
+
+// checkLaterKeys fails unless the signer has every key that the journal's rules record lists from a height on.
+func (s *Sequencer) checkLaterKeys(height uint64) error {
 	if s.journal.Record() == nil {
 		return nil
 	}
-	return s.cfg.checkKeysFrom(s.genesis(), tip.Height+1)
+	return s.cfg.checkKeysFrom(s.genesis(), height)
 }
 
 func (c commands) SubmitRules(ctx context.Context, r *chain.Record, force bool) error {
@@ -183,6 +189,9 @@ func (m *member) checkVoids(status api.Status, next *chain.Genesis, force bool) 
 	if hasIt && !voids {
 		top = max(top, status.Head.Height)
 	}
+	if hasIt && !voids && (now.Tip == nil || m.inDoubt()) {
+		top = lastKeyFrom(next, top+1) - 1
+	}
 	return voids, m.cfg.checkKeysFrom(next, max(top, m.cfg.Genesis.Block0.Height)+1)
 }
 
@@ -293,10 +302,18 @@ func (m *member) betterRecord(ctx context.Context, status api.Status) (*chain.Re
 	switch atNode := recordOf(status); {
 	case atNode.Beats(logged) && atNode.Beats(own.ID()):
 		return m.cfg.Node.Rules(ctx)
-	case own.ID().Beats(logged):
+	case own.ID().Beats(logged) && !m.awaitsNewFile():
 		return own, nil
 	}
 	return nil, nil
+}
+
+// awaitsNewFile reports that the genesis file has the journal's own record under new rules keys, which some member has yet to get.
+// Both files then give the same keys for blocks, so every member can build until the last has restarted. The caller holds the appender's lock.
+func (m *member) awaitsNewFile() bool {
+	others, _ := m.log.Others()
+	return m.next.Rules != nil && m.next.Rules.Record.ID() == m.cfg.Genesis.Record().ID() &&
+		(!m.majorityHasRulesKeys() || slices.ContainsFunc(others, func(s journal.Standing) bool { return s.RulesKeys != m.cfg.Genesis.Rules.ID() }))
 }
 
 // voidsConfirmed is the refusal that force lifts.

@@ -5,8 +5,10 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -213,7 +215,7 @@ func TestARecordIsRefusedUntilTheLeaderHasItsKey(t *testing.T) {
 		m.reopen()
 		m.seal(1)
 		r := recordFor(1, 3, thirdKey)
-		g.wantRefusal(m, r, true, "lacks the key")
+		g.wantRefusal(m, r, true, fmt.Sprintf("lacks the key %#x,", thirdKey.Public()))
 		given.Store(true)
 		g.check(m.SubmitRules(g.Context(), r, false))
 		if standby := last(g.members); standby != m {
@@ -495,6 +497,11 @@ func TestSignersGoOverToOtherRulesKeysAsTheyRestartWithTheNewFile(t *testing.T) 
 				g.Fatal("the chain does not go on:", m.obstacle())
 			}
 			time.Sleep(time.Second)
+			for _, m := range g.members {
+				if g.elect(m); !m.leads() && !m.leads() {
+					g.Fatal("amid the restarts a member cannot build:", m.obstacle())
+				}
+			}
 		}
 		g.elect(m)
 		m.leads()
@@ -673,5 +680,35 @@ func TestAForcedRecordMayCallFinalWhatItsNewFinalityKeyCertifies(t *testing.T) {
 		finalAt := func(height uint64) func(*chain.Record) { return func(r *chain.Record) { r.FinalHeight = height } }
 		g.wantRefusal(m, recordFor(1, 0, nil, finalAt(left.Height+1), finalityKey(nextFinalityKey, left)), true, "finalHeight is above")
 		g.check(m.SubmitRules(g.Context(), recordFor(2, 0, nil, finalAt(left.Height), finalityKey(nextFinalityKey, left)), true))
+	})
+}
+
+func TestANewSignerWaitsForItsNodeAndAsksForNoKeyThatTheChainHasPassed(t *testing.T) {
+	withRules(t, func(g *fakeGroup, m *fakeMember) {
+		old := g.branchFrom(network.Genesis.Block().Header, 2)
+		rotated := g.childOf(old[1].Header, nextKey)
+		for _, m := range g.members {
+			g.check(m.ruled().SubmitRules(g.Context(), recordFor(1, 3, nextKey), true))
+			m.node.settling.Store(true)
+			m.cfg.Key, m.cfg.StayOpen = nextKey, m.cfg.Group == nil
+			if g.check(m.Close()); m.cfg.Group == nil {
+				g.check(m.cfg.FS.RemoveAll(m.cfg.Journal))
+			}
+			m.open()
+		}
+		g.restarted.Store(true)
+		if err := g.whyStopped(m); err == nil || strings.Contains(err.Error(), "key") {
+			g.Fatal("beside a node at block 0 it has answered", err)
+		}
+		for _, m := range g.members {
+			m.hear(append(old, rotated))
+			m.node.settling.Store(false)
+		}
+		for _, m := range g.members {
+			m.leads()
+		}
+		if g.elect(m); m.seal(1).ParentRef() != rotated.Header.Ref() {
+			g.Error("it is at block", m.Head().Ref())
+		}
 	})
 }

@@ -13,7 +13,7 @@ Both the advice and the command needed the journal's tip from before the move. T
 ## Fix
 
 Without that tip they go back to the settled or finalized block, and stop at any that the node has above it. The node's head would be one command less, but it may be a thief's.
-A restored group [no longer carries on by itself](../signers-only-extend.md), so the case now takes an empty journal. An adopted block is settled, and no `overrule` passes it.
+A restored group [no longer carries on by itself](../signers-only-extend.md), so the case now takes an empty journal. An adopted block is settled, and no `overrule` passes it, so the status then says that the signers wait for a node that has it.
 
 ## Test
 
