@@ -26,6 +26,7 @@ import (
 // servePorts answers on the ports from the start, so that a supervisor sees the node
 // alive however long it takes to recover. Calls wait for serve.
 func (n *Node) servePorts(descriptors int) *rpc.Server {
+	n.metrics.MustRegister(&n.starting)
 	server := rpc.New(rpc.Config{
 		Backend:     n,
 		Cores:       n.cfg.Cores,
@@ -134,6 +135,7 @@ func (n *Node) orderPeers(order func(rpc.Peers) error) error {
 func (n *Node) startMonitor() (err error) {
 	self := n.network.Self()
 	advertised, _ := parseAdvertised(n.cfg.Advertise) // it has been checked
+	n.starting.Ended.Store(true)
 	n.monitor, err = monitor.New(monitor.Facts{
 		ID:          p2p.LibP2PID(self.ID).String(),
 		Genesis:     n.cfg.Genesis.Block().Header,

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -58,8 +59,9 @@ func TestANodeThatIsOpeningItsDiskIsAliveAndNotReadyAndReportsNoHead(t *testing.
 			t.Error(err)
 			continue
 		}
+		body, _ := io.ReadAll(reply.Body)
 		reply.Body.Close()
-		if reply.StatusCode != want {
+		if reply.StatusCode != want || (path == "/metrics" && !strings.Contains(string(body), `tessel_finding{code="not-ready"`)) {
 			t.Errorf("%s: %s", path, reply.Status)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"regexp"
 	"strings"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -35,6 +36,20 @@ func (c collector) Collect(ch chan<- prometheus.Metric) {
 	out.events("serve", "requests from peers", s.Serve)
 }
 
+// Starting stands in for a Monitor's metrics while the node opens its disk, which may hang or take hours.
+type Starting struct{ Ended atomic.Bool }
+
+// Describe says nothing, which leaves the set of metrics open.
+func (*Starting) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (s *Starting) Collect(ch chan<- prometheus.Metric) {
+	if !s.Ended.Load() {
+		sink(ch).state(api.Syncing)
+		sink(ch).finding(api.Finding{Code: notReadyCode, Severity: api.Warning})
+	}
+}
+
 type sink chan<- prometheus.Metric
 
 // put takes labels as names and values in turn. A name that ends in _total is a counter.
@@ -57,11 +72,19 @@ func truth(b bool) float64 {
 	return 0
 }
 
+func (out sink) state(present api.State) {
+	for _, state := range []api.State{api.Syncing, api.Unwinding, api.Live, api.Halted} {
+		out.put("state", "1 for the state that the node is in.", truth(present == state), "state", string(state))
+	}
+}
+
+func (out sink) finding(f api.Finding) {
+	out.put("finding", "1 for each thing that `tessel doctor` finds wrong.", 1, "code", f.Code, "severity", string(f.Severity))
+}
+
 func (out sink) chain(s Sample, r api.Report) {
 	out.put("info", "What this node is.", 1, "version", r.Version, "id", r.ID, "network", r.Network.Short())
-	for _, state := range []api.State{api.Syncing, api.Unwinding, api.Live, api.Halted} {
-		out.put("state", "1 for the state that the node is in.", truth(r.State == state), "state", string(state))
-	}
+	out.state(r.State)
 	out.put("stale", "1 if answers are stale.", truth(r.Stale))
 	out.put("unproved", "1 until a block has proved that the node has caught up since its start.", truth(r.Unproved))
 	out.put("head_age_seconds", "Time since the head was signed.", (float64(r.TimeMs)-float64(r.HeadTimeMs))/1000)
@@ -80,7 +103,7 @@ func (out sink) chain(s Sample, r api.Report) {
 		out.put("disk_free_bytes", "Space left on the fullest volume of the data directory.", float64(*r.DiskFreeBytes))
 	}
 	for _, f := range r.Findings {
-		out.put("finding", "1 for each thing that `tessel doctor` finds wrong.", 1, "code", f.Code, "severity", string(f.Severity))
+		out.finding(f)
 	}
 }
 
