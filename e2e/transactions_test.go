@@ -109,6 +109,8 @@ func TestABalancerRepeatsAReadButNoTransactionThatANodeMayHaveSent(t *testing.T)
 			{callOf("sendTransaction", api.MaxTransactionBytes), "dies", "-32006", 1},
 			{read, "dies", "true", 2},
 			{callOf("getState", 40_000), "resets", "true", 2},
+			{callOf("getState", 600_000), "dies", "true", 2},
+			{callOf("sendTransaction", api.MaxTransactionBytes), "starts", "true", 1},
 		} {
 			for range places {
 				nodes.follow(c.plan)
