@@ -25,7 +25,9 @@ import (
 )
 
 const (
-	retryPause   = 200 * time.Millisecond
+	retryPause = 200 * time.Millisecond
+	// refusalTime is how long a scan that has begun waits for its node, before it begins again at the next.
+	refusalTime  = 10 * time.Minute
 	pageEntries  = 10_000
 	maxDoublings = 6
 )
@@ -85,15 +87,21 @@ func appliedOrCopied(ctx context.Context, db database, follower *client.Follower
 		var nodeErr error
 		var scanner *client.Scanner // which stays with one node, even behind a balancer
 		err = db.start(func(cursor *chain.Bytes) (page api.ScanPage, _ error) {
-			attempt, cancel := context.WithTimeout(ctx, cmp.Or(follower.Silence, client.DefaultSilence)<<doublings)
-			defer cancel()
-			if scanner == nil {
-				scanner, nodeErr = follower.Nodes[turn%len(follower.Nodes)].Scanner(attempt)
+			for began := time.Now(); ; time.Sleep(retryPause) {
+				attempt, cancel := context.WithTimeout(ctx, cmp.Or(follower.Silence, client.DefaultSilence)<<doublings)
+				if scanner == nil {
+					scanner, nodeErr = follower.Nodes[turn%len(follower.Nodes)].Scanner(attempt)
+				}
+				if scanner != nil {
+					page, nodeErr = scanner.ScanState(attempt, api.ScanQuery{Cursor: cursor, Limit: pageEntries})
+				}
+				cancel()
+				// The node keeps the scan's block while it refuses, as it does in every deep reorg.
+				refused := errors.Is(nodeErr, api.ErrNotLive) || errors.Is(nodeErr, api.ErrLimit)
+				if !refused || cursor == nil || time.Since(began) > refusalTime {
+					return page, nodeErr
+				}
 			}
-			if nodeErr == nil {
-				page, nodeErr = scanner.ScanState(attempt, api.ScanQuery{Cursor: cursor, Limit: pageEntries})
-			}
-			return page, nodeErr
 		})
 		if scanner != nil {
 			scanner.Close()

@@ -130,3 +130,41 @@ func TestANewMirrorGetsAPageThatTakesLongerThanItsSilence(t *testing.T) {
 		t.Errorf("it has %v: %v", applied, err)
 	}
 }
+
+func TestANewMirrorKeepsItsCopyWhileItsNodeRefusesForAMoment(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var begun, refused atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ws, err := websocket.Accept(w, r, nil)
+		for err == nil {
+			var call struct {
+				ID     json.RawMessage
+				Method string
+				Params struct{ Cursor *chain.Bytes }
+			}
+			if wsjson.Read(ctx, ws, &call) != nil {
+				return
+			}
+			reply := map[string]any{"jsonrpc": "2.0", "id": call.ID}
+			switch {
+			case call.Method == "tessel_subscribe":
+				cancel()
+			case call.Params.Cursor == nil:
+				begun.Add(1)
+				reply["result"] = api.ScanPage{Height: 5, Cursor: &chain.Bytes{1}}
+			case refused.Add(1) == 1:
+				reply["error"] = api.ErrNotLive
+			default:
+				reply["result"] = api.ScanPage{Height: 5}
+			}
+			err = wsjson.Write(ctx, ws, reply)
+		}
+	}))
+	defer node.Close()
+	follower := &client.Follower{Nodes: []*client.Client{client.New(node.URL)}}
+	err := mirror(ctx, filepath.Join(t.TempDir(), "mirror.db"), follower, func(api.ChangeEvent) {})
+	if !errors.Is(err, context.Canceled) || begun.Load() != 1 {
+		t.Errorf("it began %d scans, and ended with %v", begun.Load(), err)
+	}
+}

@@ -2,7 +2,9 @@ package feed
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -96,6 +98,34 @@ func TestADiffThatNobodyWaitsForAnyMoreIsNotRead(t *testing.T) {
 		synctest.Wait()
 		if reads := s.reads.Load(); reads != maxLoading || len(s.groups) > 0 {
 			t.Errorf("it has read %d, and has %d groups", reads, len(s.groups))
+		}
+	})
+}
+
+func TestAnAddressAmidItsEventsGetsAFairShareOfTheReads(t *testing.T) {
+	testmark.KnownBug(t, "B5512")
+	testmark.OnFakeClock(t, func(t *testing.T) {
+		l, began := newLoader(), time.Now()
+		var blocks atomic.Int64
+		var all sync.WaitGroup
+		follow := func(caller string, need float64, reads *atomic.Int64) {
+			for address := netip.MustParsePrefix(caller); time.Since(began) < 5*time.Second; reads.Add(1) {
+				id := diffID{block: chain.Hash(binary.AppendVarint(make([]byte, 0, 32), blocks.Add(1))[:32])}
+				g, weight := l.join(t.Context(), id, address, need, func() (*indexedDiff, error) {
+					time.Sleep(readTime)
+					return &indexedDiff{diffBytes: chain.MaxPayloadBytes}, nil
+				})
+				<-g.loaded
+				l.leave(g, address, weight)
+			}
+		}
+		var indexer, greedy atomic.Int64
+		all.Go(func() { follow("192.0.2.1/32", pieceWeight, &indexer) })
+		for range 200 {
+			all.Go(func() { follow("192.0.2.2/32", 1, &greedy) })
+		}
+		if all.Wait(); indexer.Load() < greedy.Load()/8 {
+			t.Errorf("it had %d reads, and the other address %d", indexer.Load(), greedy.Load())
 		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
 // MaxAfter bounds the blocks that a subscriber may name to resume from. It is several
@@ -43,7 +44,12 @@ func (f *Feed) resumePoint(ctx context.Context, final chain.Ref, after []chain.H
 		err.Data.Behind = final.Height > status.Finalized.Height
 		return nil, err
 	}
-	return nil, api.ErrPruned.With("no block in after is on this node's chain from block %d to %d", lowest, status.Head.Height)
+	refusal := api.ErrPruned.With("no block in after is on this node's chain from block %d to %d", lowest, status.Head.Height)
+	if lowest > final.Height && final.Height+1 >= status.PrunedBelow && slices.ContainsFunc(status.Gaps, func(gap blockstore.Span) bool { return gap.First <= lowest && gap.Last >= lowest }) {
+		refusal.Message += "; it is still fetching the blocks below those"
+		refusal.Data.Behind = true
+	}
+	return nil, refusal
 }
 
 // firstCanonical finds the first of some blocks that is on the head's chain, at or above

@@ -3,10 +3,12 @@ package feed
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // unwound is a chain at its first block, which has left a branch and lost its history. Each of those blocks made one short key, and filled the rest.
@@ -83,4 +85,31 @@ func TestANarrowFilterReadsEachDiffAboutTwiceThoughTheHistoryIsLost(t *testing.T
 	if from.diffReads > 2*depth {
 		t.Errorf("%d undos took %d reads of a diff", depth, from.diffReads)
 	}
+}
+
+// refusing is a chain that is not live until some time.
+type refusing struct {
+	*unwound
+	until time.Time
+}
+
+func (c *refusing) Status() stages.Status {
+	status := c.unwound.Status()
+	if time.Now().Before(c.until) {
+		status.Mode = stages.Syncing
+	}
+	return status
+}
+
+func TestAnUndoThatHasBegunOutlastsARefusalOfHalfAMinute(t *testing.T) {
+	testmark.KnownBug(t, "B5511")
+	testmark.OnFakeClock(t, func(t *testing.T) {
+		from := &refusing{newUnwound(1), time.Now().Add(30 * time.Second)}
+		f := New(from)
+		defer time.AfterFunc(time.Until(from.until), func() { f.HeadChanged(stages.HeadChange{}) }).Stop()
+		undo := Event{ChangeEvent: api.ChangeEvent{Type: api.Undo}, of: &Changes{feed: f}, block: from.blocks[1]}
+		if _, _, err := undo.From(t.Context(), 0); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -72,3 +72,27 @@ func TestAStopFinishesABatchWhoseReplyHasBegun(t *testing.T) {
 		})
 	}
 }
+
+func TestAStopFinishesALargeReplyThatIsStillBeingRead(t *testing.T) {
+	testmark.KnownBug(t, "B5510")
+	const replyBytes, bytesPerSecond = 8 << 20, 1 << 20
+	f := serve(t)
+	conn := f.connectFrom(1)
+	_ = conn.SetDeadline(time.Time{})
+	_, _ = io.WriteString(conn, rawPost("", "["+strings.Repeat(repeat(replyBytes/8)+",", 7)+repeat(replyBytes/8)+"]"))
+	read, err := io.CopyN(io.Discard, conn, 1)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		f.server.Close()
+	}()
+	for err == nil && read < replyBytes {
+		time.Sleep(time.Second / 16)
+		var n int64
+		n, err = io.CopyN(io.Discard, conn, min(bytesPerSecond/16, replyBytes-read))
+		read += n
+	}
+	if <-stopped; err != nil {
+		t.Errorf("after %d bytes: %v", read, err)
+	}
+}

@@ -21,7 +21,7 @@ import (
 
 const (
 	defaultScanLimit, maxScanLimit = 1000, 10_000
-	// A page ends once it has maxPageBytes, or has looked at maxScannedBytes.
+	// A page ends once it has maxPageBytes, or has looked at maxScannedBytes, or its request's time is spent.
 	maxPageBytes, maxScannedBytes = 1 << 20, 4 << 20
 	// The state is read in steps of at most scanStepBytes, between which other callers have their turn.
 	// Without a prefix all of a step is sent, so it is smaller.
@@ -101,7 +101,7 @@ type scanPage struct {
 func (p *scanPage) Piece(ctx context.Context) (jsonrpc.Piece, error) {
 	at := &p.at
 	mayEnd := at.scannedBytes > 0 && at.entries >= p.shown
-	p.ending = p.ending || mayEnd && (at.finished || at.entries == at.limit || at.pageBytes >= maxPageBytes || at.scannedBytes >= maxScannedBytes)
+	p.ending = p.ending || mayEnd && (at.finished || at.entries == at.limit || at.pageBytes >= maxPageBytes || at.scannedBytes >= maxScannedBytes || jsonrpc.Spent(ctx))
 	if p.ending {
 		return p.appendEnd, nil
 	}
