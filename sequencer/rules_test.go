@@ -498,7 +498,7 @@ func TestSignersGoOverToOtherRulesKeysAsTheyRestartWithTheNewFile(t *testing.T) 
 			}
 			time.Sleep(time.Second)
 			for _, m := range g.members {
-				if g.elect(m); !m.leads() && !m.leads() {
+				if g.elect(m); !m.leads() {
 					g.Fatal("amid the restarts a member cannot build:", m.obstacle())
 				}
 			}
