@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 
 	"github.com/tessel-network/tessel/chain"
@@ -140,7 +141,7 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (Imported, error) {
 		return Imported{}, err
 	}
 	a, lacked := &archive{file: file, genesis: d.Genesis}, r.Status().Gaps.Count()
-	tip, err := a.open(r)
+	tip, err := a.open(r, d.Log)
 	for fed := err == nil; fed; {
 		d.Progress("import", min(r.Head().Height, a.Last), a.Last)
 		fed, err = a.feed(ctx, r)
@@ -240,8 +241,8 @@ func (a *archive) readPreamble() error {
 	return nil
 }
 
-// open offers the certificate and the last header, which it returns.
-func (a *archive) open(r *runner) (*chain.Header, error) {
+// open offers the last header, which it returns, and the certificate, unless a rules record may have replaced its key. Log may be nil.
+func (a *archive) open(r *runner, log *slog.Logger) (*chain.Header, error) {
 	if err := a.readPreamble(); err != nil {
 		return nil, err
 	}
@@ -252,14 +253,17 @@ func (a *archive) open(r *runner) (*chain.Header, error) {
 	}
 	if a.Certificate != [chain.CertificateBytes]byte{} {
 		c, err := chain.DecodeCertificate(a.Certificate[:])
-		if err == nil {
-			err = a.genesis.VerifyCertificate(c)
-		}
 		if err != nil {
 			return nil, err
 		}
 		a.lastHeader = max(a.Last, c.Block.Height)
-		r.OfferCertificate(c)
+		if err := a.genesis.VerifyCertificate(c); err == nil {
+			r.OfferCertificate(c)
+		} else if _, lacking := a.verifiedHeaders(a.lastHeader, a.lastHeader); lacking != nil || a.genesis.Record() == nil {
+			return nil, err
+		} else if log != nil { // no block is taken on its word
+			log.Warn("the file's certificate is not of the finality key in force, and is left out; its blocks will be final once the node has linked them to a later one", "block", c.Block)
+		}
 	}
 	a.next, a.offset = a.First, a.headerOffset(a.lastHeader+1)
 	r.OfferHeaders(tip...)
