@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-network/tessel/internal/peers/addrbook"
 	"github.com/tessel-network/tessel/internal/peers/reputation"
 	"github.com/tessel-network/tessel/segment"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -388,5 +389,37 @@ func TestASoleSupplierOfAFastChainIsNoFlood(t *testing.T) {
 	}
 	if x.peer == nil {
 		t.Error("it was dropped for sending what the node needed")
+	}
+}
+
+func TestAPeerThatARecordLeavesBehindCastsNoDoubtOnThisNodesGenesis(t *testing.T) {
+	r, _ := settled(t)
+	earlier, current := chain.Hash{8}, chain.Hash{9}
+	r.boot(Config{Keys: earlier})
+	x := r.crowd(1, 1, near)[0]
+	r.callWithKeys(x, earlier)
+	r.AnnounceRules(&chain.Record{Number: 1}, current, nil, func() { r.RulesTaken(false) })
+	r.Received(x.peer, &wire.RulesSeen{Keys: current})
+	r.run(settleTime + time.Second)
+	r.BadSignature(x.peer, "sent a bad signature")
+	r.run(time.Second)
+	if s := r.Status(); s.Suspects > 0 || s.LateSuspects != 1 {
+		t.Errorf("it counts %d peers whose keys may be later, and %d whose keys are earlier", s.Suspects, s.LateSuspects)
+	}
+}
+
+func TestAPeerThatNamesARecordAndNeverSendsItIsMuted(t *testing.T) {
+	testmark.KnownBug(t, "B5312")
+	r, _ := settled(t)
+	r.boot(Config{Keys: chain.Hash{8}})
+	x := r.crowd(1, 1, near)[0]
+	for range 10 {
+		r.Received(r.connect(x, false), &wire.Hello{Network: testNetwork, Nonce: 1, Purpose: wire.ForRandom, Keys: chain.Hash{9}, Rules: chain.RecordID{Number: 1}})
+		r.run(x.rtt)
+		r.BadSignature(x.peer, "sent a bad signature")
+		r.run(8 * time.Second)
+	}
+	if r.Counters().OtherKeys == 0 {
+		t.Error("its bad signatures have been excused for 80 s")
 	}
 }

@@ -90,6 +90,7 @@ func (x *rulesExchange) onRules(now time.Time, c *conn, m *wire.Rules) {
 	x.env.Send(c.Peer, &wire.RulesSeen{Keys: m.Keys})
 	if m.Keys != (chain.Hash{}) { // it may be left out, as in a hello
 		c.rules.keys, c.OtherKeys = m.Keys, c.OtherKeys || m.Keys != x.cfg.Keys
+		c.EarlierKeys = slices.Contains(x.cfg.EarlierKeys, m.Keys)
 	}
 	if c.Muted && m.Keys == x.cfg.Keys { // it has caught up, and is heard again on a new connection
 		x.judge.suspects.Clear(c.ID)
@@ -151,12 +152,13 @@ func (x *rulesExchange) endWaitIfAnswered() {
 // AnnounceRules sends every peer a record with the hashes of its keys, as in Config. It calls then, in a later
 // turn, once no peer would ban the node for using those keys. Call RulesTaken when the node no longer uses any others.
 func (s *Set) AnnounceRules(r *chain.Record, keys chain.Hash, earlier []chain.Hash, then func()) {
-	x, differ := s.rules, keys != s.cfg.Keys
+	x, former, differ := s.rules, s.cfg.Keys, keys != s.cfg.Keys
 	s.cfg.Record, s.cfg.Keys, s.cfg.EarlierKeys = r, keys, earlier
 	s.keys.changing = differ
 	for _, c := range slices.Concat(s.table.opening, s.table.peers) {
 		if c.rules.greeted {
 			c.rules.owesSeen, c.OtherKeys = differ, c.OtherKeys || differ
+			c.EarlierKeys = c.rules.keys != keys && (c.EarlierKeys || c.rules.keys == former || slices.Contains(earlier, c.rules.keys))
 			x.send(c)
 		}
 	}
