@@ -39,7 +39,7 @@ func verify(key Bytes, hash Hash, signature []byte) bool {
 func (g *Genesis) CheckNewKeys(former *Genesis) error {
 	for _, key := range g.publicKeys() {
 		if isWeak(key) && !slices.ContainsFunc(former.publicKeys(), func(old Bytes) bool { return bytes.Equal(old, key) }) {
-			return fmt.Errorf("%s is a point of small order, and nobody's public key; use one that `tessel keygen` has printed", key)
+			return fmt.Errorf("%#x is a point of small order, and nobody's public key; use one that `tessel keygen` has printed", []byte(key))
 		}
 	}
 	return nil

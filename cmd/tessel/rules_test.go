@@ -23,7 +23,7 @@ func TestARecordIsMadeAndSignedWithNoNode(t *testing.T) {
 	s.expect("rules new --genesis g.json --after none --sequencer s2", "give HEIGHT:KEY")
 
 	zeros := "0x" + strings.Repeat("00", 32)
-	s.expect("genesis --chain-id 7 --sequencer s --finality f --rules-key "+zeros, "small order")
+	s.expect("genesis --chain-id 7 --sequencer s --finality f --rules-key "+zeros, zeros+" is a point of small order")
 	s.expect("rules new --genesis g.json --after none --sequencer 90:"+zeros, "small order")
 
 	s.write("1.json", s.run("rules new --genesis g.json --after none --sequencer 90:s2 --finality f2"))
