@@ -108,7 +108,7 @@ func TestAnOlderGenesisFileUndoesNoRecordThoughItHasOtherRulesKeys(t *testing.T)
 
 	n = run(t, older)
 	if _, _, err := n.Get(api.Latest, []byte("k")); !errors.Is(err, api.ErrNotLive) || !strings.Contains(err.Error(), "has had rules record 2") || n.head().Ref() != head.Ref() {
-		t.Errorf("with the older file it is at %s, and answers: %v", n.head().Ref(), err)
+		t.Fatalf("with the older file it is at %s, and answers: %v", n.head().Ref(), err)
 	}
 	must(t, n.Close())
 	awaitAnswer(t, run(t, current), "heir5")

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,6 +48,9 @@ type seed struct {
 	waited        time.Duration // for its chunks
 	slow          atomic.Bool   // for slowSeed
 	importedBytes atomic.Uint64 // of its own chunks
+
+	mu      sync.Mutex
+	refused []*proof.Chunk // that the stages did not take, as amid a rules record. A pipe could not give them again
 }
 
 // chunks is a *statefile.Reader.
@@ -362,6 +366,9 @@ func (n *Node) loadMissing(s *seed) error {
 
 // readChunk has the peers asked too once a server or a pipe has kept the node waiting. Each then supplies as much as it can.
 func (n *Node) readChunk(s *seed, part proof.Prefix) (*proof.Chunk, error) {
+	if chunk := s.takeRefused(part); chunk != nil {
+		return chunk, nil
+	}
 	if !n.cfg.seedIsFile() && !s.slow.Load() {
 		began := time.Now()
 		timer := time.AfterFunc(slowSeed-s.waited, func() {
@@ -373,6 +380,19 @@ func (n *Node) readChunk(s *seed, part proof.Prefix) (*proof.Chunk, error) {
 		defer func() { timer.Stop(); s.waited += time.Since(began) }()
 	}
 	return s.ChunkAt(part)
+}
+
+// takeRefused returns such a chunk in which a part begins, or nil. It forgets those that come before the part, which nobody has asked for.
+func (s *seed) takeRefused(part proof.Prefix) (found *proof.Chunk) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.refused = slices.DeleteFunc(s.refused, func(c *proof.Chunk) bool {
+		if c.Prefix.Covers(part) || (part.Covers(c.Prefix) && c.Prefix.Bits == part.Bits) {
+			found = c
+		}
+		return c.Prefix.Bits <= part.Bits
+	})
+	return found
 }
 
 // shareSeed has the peers asked beside the seed, and reports whether they may be.
@@ -402,6 +422,9 @@ func (n *Node) offerChunk(s *seed, chunk *proof.Chunk) error {
 		case errors.Is(err, stages.ErrOtherBlock):
 			return configError{fmt.Errorf("the state file is of block %s, and %w", s.header.Ref(), err)}
 		case err != nil:
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.refused = append(s.refused, chunk)
 			return errNotNow
 		}
 		s.importedBytes.Add(uint64(len(chunk.Entries)))

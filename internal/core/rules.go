@@ -42,6 +42,7 @@ func (c *Core) checkRules(r *chain.Record, done func(bad error)) {
 
 // TakeRules spreads, saves and goes over to a genesis that has been made by With from Latest.
 func (c *Core) TakeRules(next *chain.Genesis) {
+	c.Stages.Expect(next)
 	if c.latest = next; c.takingRules {
 		return
 	}

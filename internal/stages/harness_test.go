@@ -2,6 +2,7 @@ package stages_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -241,6 +242,7 @@ type node struct {
 	firstBlock, firstHeader uint64
 	announced               *chain.Header // the head, as a listener knows it
 
+	bootTime  time.Time                         // if set, the clock at each start, in place of the epoch
 	wrapStore func(storage.Store) storage.Store // may be nil
 }
 
@@ -285,7 +287,7 @@ func (n *node) mustBoot() {
 // open starts the node, and leaves its recovery to the caller.
 func (n *node) open() (err error) {
 	genesis := n.world.genesis.ref()
-	n.env = &env{now: epoch, rng: rand.New(rand.NewPCG(uint64(len(n.saved)), uint64(len(n.world.blocks))))}
+	n.env = &env{now: cmp.Or(n.bootTime, epoch), rng: rand.New(rand.NewPCG(uint64(len(n.saved)), uint64(len(n.world.blocks))))}
 	if n.store, err = storage.OpenStore(blockstore.Options{FS: sizedDisk{n.fs, n}, Dir: "blocks", Genesis: genesis.Hash, SegmentBytes: 8 << 10}, "state"); err != nil {
 		return err
 	}

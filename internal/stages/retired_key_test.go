@@ -24,7 +24,7 @@ func beforeARotation(t *testing.T, finalHeight uint64) *node {
 }
 
 func TestAKeyThatTheGenesisShowsToBeRetiredProvesNothing(t *testing.T) {
-	beforeARotation(t, 19).wantWaiting("waiting for a block signed since")
+	beforeARotation(t, 19).wantWaiting("finalHeight 19 has retired")
 	beforeARotation(t, 18).wantStale(false)
 }
 

@@ -186,6 +186,7 @@ type forgottenRun struct {
 	earlier, final []blockstore.Run // all the runs, before it was cut off
 	index          int              // of it in final
 	imported       bool             // the state is a snapshot with chunks of it
+	keepsAside     bool             // a snapshot beside the state has none
 }
 
 // cutOffFormer takes out of the runs what rests on the saved checkpoint, and not on the next.
@@ -210,7 +211,7 @@ func (p *Plan) cutOffFormer(next chain.Ref) error {
 		p.Final = slices.Insert(p.Final, i, blockstore.Run{First: end.Height + 1, Last: run.Last, Parent: end.Hash, Hash: run.Hash})
 	}
 	imported, importing := p.state.Importing()
-	p.forgotten = &forgottenRun{p.Earlier, p.Final, i, importing && (i == 0 || imported.Highest > p.Final[0].Last)}
+	p.forgotten = &forgottenRun{p.Earlier, p.Final, i, importing && (i == 0 || imported.Highest > p.Final[0].Last), false}
 	p.Final = slices.Delete(slices.Clone(p.Final), i, i+1)
 	return nil
 }
@@ -328,7 +329,7 @@ func (p *Plan) forget(f *forgottenRun) (err error) {
 		p.config.Log.Warn("the unfinished snapshot rests on a checkpoint or a certificate that has been taken back, and will not be used")
 		err = p.state.MarkUnfit()
 	}
-	if err == nil {
+	if err == nil && !f.keepsAside {
 		err = p.state.DropIncoming()
 	}
 	for run := f.final[f.index]; err == nil && !run.Empty() && run.Last-run.First >= forgetHeights; {

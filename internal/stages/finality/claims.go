@@ -138,6 +138,8 @@ func (t *Tracker) resumeClaims() {
 // before any query is answered. It is empty if nothing has.
 func (t *Tracker) Unchecked() string {
 	switch {
+	case t.Doubts():
+		return "linking the headers that the former finality key had certified to a certificate of the new one"
 	case t.AboveCheckpoint():
 		return fmt.Sprintf("linking its headers, which begin at block %d, down to the checkpoint %s; that needs a peer that has those between", t.runs[0].First, t.terms.Checkpoint)
 	case len(t.open) > 0:

@@ -58,7 +58,7 @@ func (m *comparer) compare(c claim, hash chain.Hash) {
 	case c.block != final:
 		runs := m.runsThrough(final)
 		m.conflict(c.certificate, hash, len(runs) == 1 && restsOn(m.terms.Checkpoint, *runs[0], final.Height))
-	default:
+	case !m.doubts.held || counts(c.certificate, m.keys):
 		for _, run := range m.runsThrough(final) {
 			m.certify(run, final.Height)
 		}

@@ -188,7 +188,9 @@ func (h *halts) NoteInvalid(block chain.Ref) (halts bool) {
 
 // find keeps the first finding that holds under these terms, until there is one that holds under any.
 func (h *halts) find(f blockstore.Finding) {
-	if held := h.evidence.Finding; !held.HoldsUnder(h.terms) || (f.Permanent() && !held.Permanent()) {
+	if h.doubts.held { // it is found again, unless the former finality key was its cause
+		h.doubts.givenUp = true
+	} else if held := h.evidence.Finding; !held.HoldsUnder(h.terms) || (f.Permanent() && !held.Permanent()) {
 		copy(f.Key[:], h.finalityKey)
 		h.evidence.Finding = f
 		h.saveEvidence()

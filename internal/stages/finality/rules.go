@@ -54,17 +54,15 @@ func withFormer(keys []chain.Bytes, key chain.Bytes) []chain.Bytes {
 // FormerKeys lists the last finality keys that the node has seen replaced, but for the founding one. It must not be changed.
 func (t *Tracker) FormerKeys() []chain.Bytes { return t.formerKeys }
 
-// fitFinalityKey forgets the certificates of a key that has been replaced, with the halts
-// that they caused and the final headers that the node has not built on.
+// fitFinalityKey forgets the certificates of a key that has been replaced, with the halts that they caused. For its runs, see doubt.go.
 func (p *Plan) fitFinalityKey() error {
 	key := changedKey(p.Genesis)
 	if bytes.Equal(p.FinalityKey, key) {
-		return nil
+		return p.fitDoubted()
 	}
 	retired := func(c *chain.Certificate) bool { return c == nil || p.Genesis.VerifyCertificate(c) != nil }
-	highest := p.Certificate
-	if first := p.Genesis.Record().FinalityCertificate(); retired(highest) || (first != nil && first.Block.Height > highest.Block.Height) {
-		highest = first
+	if first := p.Genesis.Record().FinalityCertificate(); retired(p.Certificate) || (first != nil && first.Block.Height > p.Certificate.Block.Height) {
+		p.Certificate = first
 	}
 	if retired(p.Conflict) {
 		p.Conflict = nil
@@ -74,44 +72,19 @@ func (p *Plan) fitFinalityKey() error {
 		p.Finding = blockstore.Finding{}
 	}
 	p.FormerFinalityKeys = withFormer(p.FormerFinalityKeys, p.FinalityKey)
-	p.FinalityKey, p.Certificate, p.urgent = key, nil, true
-	err := p.cutOffCertified()
-	p.Certificate = highest
-	return err
-}
-
-// cutOffCertified takes out of the runs all that rests neither on the checkpoint nor on the node's having applied it.
-func (p *Plan) cutOffCertified() error {
-	if len(p.Final) == 0 {
-		return nil
+	p.FinalityKey, p.Doubted, p.urgent = key, true, true
+	if p.Certificate == nil || p.Certificate.Block.Height < p.FinalSeen.Height {
+		p.FinalSeen.Height = min(p.FinalSeen.Height, p.Applied) // the former key may have named a block far above the chain
 	}
-	if !p.nothingBuilt() {
-		p.undoSkip()
-	}
-	var standing, all []blockstore.Run
-	var cut []int // indexes in all
-	for i, run := range p.Final {
-		kept := run
-		kept.Certified = 0
-		end, err := p.lastStanding(kept, i == 0, p.Checkpoint)
-		if err != nil {
-			return err
-		}
-		if end != (chain.Ref{}) {
-			kept.Last, kept.Hash, kept.Certified = end.Height, end.Hash, min(run.Certified, p.Applied, end.Height)
-			standing, all = append(standing, kept), append(all, kept)
-			run.First, run.Parent = end.Height+1, end.Hash
-		}
-		if end != run.End() {
-			cut, all = append(cut, len(all)), append(all, run)
+	p.Earlier = slices.Clone(p.Earlier)
+	for _, runs := range [][]blockstore.Run{p.Earlier, p.Final} {
+		for i := range runs {
+			if runs[i].Certified = min(runs[i].Certified, p.Applied); runs[i].Certified < runs[i].First {
+				runs[i].Certified = 0
+			}
 		}
 	}
-	imported, importing := p.state.Importing()
-	for _, index := range cut {
-		p.uncertified = append(p.uncertified, &forgottenRun{p.Earlier, all, index, importing && imported.Highest > standing[0].Last})
-	}
-	p.Final, p.Ceiling = standing, min(p.Ceiling, standing[0].Last)
-	return nil
+	return p.fitDoubted()
 }
 
 // counts reports whether a certificate is of the finality key in force. One that was kept under an earlier key may not be.
@@ -121,7 +94,7 @@ func counts(c *chain.Certificate, g *chain.Genesis) bool {
 
 // CanRekey reports whether Rekey will do for a genesis that voids no block, so that the stages need not start again.
 func (t *Tracker) CanRekey(next *chain.Genesis) bool {
-	if t.evidence.Finding.Cause != "" || t.Halted() {
+	if t.evidence.Finding.Cause != "" || t.Halted() || t.Doubts() {
 		return false
 	} else if bytes.Equal(t.finalityKey, changedKey(next)) {
 		return true

@@ -13,6 +13,7 @@ func (t *Tracker) Step() {
 	t.head.EndRebuild(t.Top().Height)
 	t.Load()
 	t.Check()
+	t.reviewDoubts()
 }
 
 // Report adds what is final.

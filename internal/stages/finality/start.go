@@ -21,6 +21,8 @@ type Config struct {
 	Tool       bool       // it is no node that starts, so a nil Rule says nothing about the node's
 	Slice      blockstore.Slice
 	Log        *slog.Logger
+	// ForgetDoubted gives up the wait for the runs of a former finality key; see Tracker.GivesUpDoubted.
+	ForgetDoubted bool
 }
 
 // Plan is what must change for a directory to be used under a Config. Usually that is nothing.
@@ -29,6 +31,7 @@ type Plan struct {
 
 	Genesis    *chain.Genesis // under the best rules record that the node has
 	LacksRules bool           // it has had a better one
+	Doubts     []uint64       // the last heights of the runs that Progress.Doubted is about
 
 	config Config
 	store  storage.Store

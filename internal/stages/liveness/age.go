@@ -3,16 +3,31 @@ package liveness
 import (
 	"time"
 
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/stages/view"
 )
 
-// Age is how old a block is. Its date alone would not do: one that is dated
-// ahead of this machine's clock would stay new for as long, even if no other followed.
-func (Config) Age(h *chain.Header, firstSeen, now time.Time) time.Duration {
-	signed := time.UnixMilli(int64(min(h.TimeMs, 1<<53)))
-	return max(now.Sub(signed), now.Sub(firstSeen), 0)
+// Age is how old a block is. Its date alone would not do, since the signer's clock may be ahead of this machine's. The block would
+// then be new whenever it came, and stay so. But the signer's clock has run on since it dated pace, which may be zero.
+func (c Config) Age(block, pace view.Sighting, now time.Time) time.Duration {
+	signed := dateOf(block.Header.TimeMs)
+	age := max(now.Sub(signed), c.Sleep.Between(block.At, now), 0)
+	if pace.Header != nil && pace.Header.Height < block.Header.Height && pace.Header.TimeMs < block.Header.TimeMs {
+		age = max(age, c.Sleep.Between(pace.At, now)-signed.Sub(dateOf(pace.Header.TimeMs)))
+	}
+	return age
+}
+
+func dateOf(ms uint64) time.Time { return time.UnixMilli(int64(min(ms, 1<<53))) }
+
+// notePace keeps the head that has come soonest after its date. Should the signer's clock fall behind that, later heads
+// look old, and the node asks for a proof. It begins again from that, or from a head that is dated earlier.
+func (m *Monitor) notePace() {
+	head := view.Sighting{Header: m.head.Node().Header, At: m.seenAt(m.head.Node())}
+	if pace := m.pace; !head.Header.IsFirst() && m.head.HasState() && (pace.Header == nil || head.Header.TimeMs < pace.Header.TimeMs ||
+		dateOf(head.Header.TimeMs).Sub(dateOf(pace.Header.TimeMs)) > m.since(pace.At)-m.since(head.At)) {
+		m.pace = head
+	}
 }
 
 // Staleness is the whole rule for when answers are stale, and why.
@@ -23,7 +38,7 @@ func (c Config) Staleness(s view.Status, now time.Time) view.Staleness {
 	case s.Unproved:
 		return view.Unproved
 	// A proof excuses only the head's date, which either clock may have spoilt.
-	case s.HeadAge > c.MaxHeadAge && (now.Sub(s.HeadSeen) > c.MaxHeadAge || now.Sub(s.ProvedFrom) > c.MaxHeadAge):
+	case s.HeadAge > c.MaxHeadAge && max(c.Sleep.Between(s.HeadSeen, now), c.Sleep.Between(s.ProvedFrom, now)) > c.MaxHeadAge:
 		return view.OldHead
 	// The thief of a retired key can sign proofs, but no certificate.
 	case c.MaxFinalAge > 0 && s.FinalAge > c.MaxFinalAge:
@@ -32,14 +47,12 @@ func (c Config) Staleness(s view.Status, now time.Time) view.Staleness {
 	return view.NotStale
 }
 
-// noteFinal follows the highest final block whose header the node has held. While a higher one's
-// is missing the older date stands, so withholding a header never makes finality look newer.
-func (m *Monitor) noteFinal() {
-	for _, n := range []*stage.Node{m.tree.Root(), m.tree.Get(m.finality.Top())} {
-		if n != nil && (m.final.Header == nil || n.Height > m.final.Header.Height) {
-			m.final = view.Sighting{Header: n.Header, At: m.seenAt(n)}
-		}
-	}
+func (m *Monitor) since(then time.Time) time.Duration {
+	return m.config.Sleep.Between(then, m.loop.Now())
+}
+
+func (m *Monitor) headAge(now time.Time) time.Duration {
+	return m.config.Age(view.Sighting{Header: m.head.Node().Header, At: m.seenAt(m.head.Node())}, m.pace, now)
 }
 
 func (m *Monitor) seenAt(n *stage.Node) time.Time { return m.loop.Start.Add(n.Notes.Seen()) }
@@ -48,7 +61,7 @@ func (m *Monitor) seenAt(n *stage.Node) time.Time { return m.loop.Start.Add(n.No
 // can a proof help, so nodes whose chain has stopped ask for none. The lag with which any block comes is no wrong date.
 func (m *Monitor) misdated() bool {
 	head, now, limit := m.head.Node(), m.loop.Now(), m.config.MaxHeadAge
-	age, held := m.config.Age(head.Header, m.seenAt(head), now), now.Sub(m.seenAt(head))
+	age, held := m.headAge(now), m.since(m.seenAt(head))
 	return held <= limit && (age-held > limit/2 || (age > limit && age-held > limit/8))
 }
 
@@ -61,18 +74,18 @@ func (m *Monitor) wantsRenewal(provedFrom time.Time) bool {
 	if m.renewal == nil {
 		m.renewal = m.loop.After(m.config.MaxHeadAge/8, func() { m.renewal = nil })
 	}
-	return m.loop.Now().Sub(provedFrom) > m.config.MaxHeadAge/2
+	return m.since(provedFrom) > m.config.MaxHeadAge/2
 }
 
 // WatchAge wakes the loop when the head or finality grows stale, and at least once in MaxHeadAge.
 // So listeners hear of that, and damage that readers have found is taken up, while
 // nothing else is happening.
 func (m *Monitor) WatchAge() {
-	wait, head, now := m.config.MaxHeadAge, m.head.Node(), m.loop.Now()
-	if left := wait - m.config.Age(head.Header, m.seenAt(head), now); left >= 0 {
+	wait, now := m.config.MaxHeadAge, m.loop.Now()
+	if left := wait - m.headAge(now); left >= 0 {
 		wait = min(wait, left+time.Millisecond)
 	}
-	if left := m.config.MaxFinalAge - m.config.Age(m.final.Header, m.final.At, now); left > 0 {
+	if left := m.config.MaxFinalAge - m.config.FinalAge(m.final.FinalDates, now); left > 0 {
 		wait = min(wait, left+time.Millisecond)
 	}
 	m.loop.After(wait, m.WatchAge)

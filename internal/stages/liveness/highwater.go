@@ -40,7 +40,7 @@ func (m *Monitor) Record(p *blockstore.Progress) {
 			w.Unknown = true
 		}
 	}
-	p.HighWater = w
+	p.HighWater, p.FinalSeen = w, m.finalSeen()
 }
 
 // covers reports whether a block is in a mark, or is known to be an ancestor of one that is.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/stages/view"
 )
 
 // maxProofs bounds the proofs that wait for the head. On a chain without reorgs there are at most two.
@@ -40,7 +41,10 @@ func (m *Monitor) replaces(p, other heldProof) bool {
 
 // Proved takes a proof.
 func (m *Monitor) Proved(proof Proof) {
-	p := heldProof{proof, m.loop.Now().Sub(proof.Drawn) <= m.config.MaxHeadAge}
+	p := heldProof{proof, m.since(proof.Drawn) <= m.config.MaxHeadAge}
+	if p.prompt { // see notePace
+		m.pace = view.Sighting{}
+	}
 	if slices.ContainsFunc(m.proofs, func(held heldProof) bool { return m.replaces(held, p) }) {
 		return
 	}
@@ -52,8 +56,8 @@ func (m *Monitor) Proved(proof Proof) {
 // Whoever has stolen such a key could otherwise answer a new node's first nonce with a block that every head beats.
 func (m *Monitor) dropUselessProofs() {
 	m.proofs = slices.DeleteFunc(m.proofs, func(p heldProof) bool {
-		expired := m.fresh && m.loop.Now().Sub(p.Drawn) > m.config.MaxHeadAge
-		return expired || m.genesis.KeyRetired(p.Header.Height, m.finality.Top().Height)
+		expired := m.fresh && m.since(p.Drawn) > m.config.MaxHeadAge
+		return expired || m.latest.KeyRetired(p.Header.Height, m.finality.Top().Height)
 	})
 }
 

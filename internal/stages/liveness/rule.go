@@ -20,6 +20,7 @@ var refusals = [...]struct {
 	{view.Unwinding, (*Monitor).unwinding},
 	{view.Syncing, (*Monitor).behind},
 	{view.Syncing, (*Monitor).mayContradictFinality},
+	{view.Syncing, (*Monitor).retired},
 	{view.Syncing, (*Monitor).starting},
 	{view.Syncing, (*Monitor).unrecorded},
 }
@@ -42,8 +43,6 @@ func (m *Monitor) halted(*view.Picture) string {
 	}
 	return ""
 }
-
-func (m *Monitor) doubtsKeys(*view.Picture) string { return m.refused }
 
 // lacksState applies while there is no state that can be trusted, or only one that is older than the node has had.
 func (m *Monitor) lacksState(p *view.Picture) string {

@@ -49,11 +49,17 @@ func (w *headWait) start(head unfinalHead) {
 	_, w.downloadBegun = w.State.Aside()
 	w.unread = w.replayable && !w.offline && !w.replayBegun
 	first := w.period
-	if w.replayBegun || (w.downloadBegun && !w.replayable) {
+	if w.replayBegun || (w.downloadBegun && !w.replayable) || w.headIsVoid() {
 		first = 0
 	}
 	w.timer = w.Loop.After(first, w.expire)
 	w.Loop.Log.Warn("the damaged state can be read only at its head, and will be repaired once that is final", "height", w.height, "wait_at_most", w.period)
+}
+
+// headIsVoid reports that a change of keys has dropped the state's block, so that finality is not likely to reach it.
+func (w *headWait) headIsVoid() bool {
+	head := w.State.Head()
+	return w.Saver.Durable().Rekeyed.Has(head.Height) && w.Tree.Get(head) == nil
 }
 
 // expire ends the wait if something can replace the state, and otherwise looks again a period later.

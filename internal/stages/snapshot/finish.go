@@ -48,7 +48,7 @@ func (s *Syncer) complete() bool {
 // Finish rolls a complete snapshot forward to its last block; see base.go.
 func (s *Syncer) Finish() {
 	s.seekPayload()
-	if !s.complete() || s.download.heldFor > 0 || s.Futile() || s.loop.StateBusy() || s.finality.Halted() || s.finality.Unreadable() {
+	if !s.complete() || s.download.heldFor > 0 || s.Futile() || s.loop.StateBusy() || s.finality.Halted() || s.finality.Unreadable() || s.finality.Doubts() {
 		return
 	}
 	if !s.settleBase() {

@@ -25,6 +25,13 @@ type Sighting struct {
 	At     time.Time
 }
 
+// FinalDates is what shows the age of the highest final block whose header the node has held.
+type FinalDates struct {
+	Sighting
+	LatestMs uint64    // the latest date of it or of a final ancestor
+	After    time.Time // when the node drew a nonce that it or an ancestor covers, or zero
+}
+
 // Unready says why clients should be sent elsewhere, or nothing. Both /readyz and the diagnosis go by it.
 func (s Status) Unready() string {
 	switch {
@@ -49,9 +56,9 @@ func (v *View) SetFrozen(frozen bool) { v.frozen.Store(frozen) }
 func (v *View) aged(p *Picture) Status {
 	s, now, rules := p.Status, v.config.Now(), v.config.Freshness
 	s.Frozen, s.HeadSeen = v.frozen.Load(), v.seen(p, p.Head)
-	s.HeadAge = rules.Age(p.Head, s.HeadSeen, now)
+	s.HeadAge = rules.Age(Sighting{p.Head, s.HeadSeen}, p.Pace, now)
 	if final := s.DatedFinal; final.Header != nil {
-		s.FinalAge = rules.Age(final.Header, final.At, now)
+		s.FinalAge = rules.FinalAge(final, now)
 	}
 	s.Staleness = rules.Staleness(s, now)
 	s.Stale = s.Staleness != NotStale
@@ -64,5 +71,5 @@ func (v *View) seen(p *Picture, h *chain.Header) time.Time {
 }
 
 func (v *View) age(p *Picture, h *chain.Header) time.Duration {
-	return v.config.Freshness.Age(h, v.seen(p, h), v.config.Now())
+	return v.config.Freshness.Age(Sighting{h, v.seen(p, h)}, p.Pace, v.config.Now())
 }

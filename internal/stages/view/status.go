@@ -37,10 +37,12 @@ type Status struct {
 	Target    chain.Ref     // the best signed header known, attached or not
 	Certified chain.Ref     // the highest certificate's block
 	HeadSeen  time.Time     // when the node first saw the head's header
+	// Pace is the head that came soonest after its date, by which the signer's clock is read. It may be zero.
+	Pace Sighting
 	// ProvedFrom is when the node drew the latest nonce whose proof the head meets, or zero.
 	ProvedFrom time.Time
 	// DatedFinal is the highest final block whose header the node has held, and FinalAge its age.
-	DatedFinal Sighting
+	DatedFinal FinalDates
 	FinalAge   time.Duration
 	Underway   Underway
 	// Certificate is the highest that is saved, or nil.

@@ -12,6 +12,7 @@ import (
 // Picture is all that the View knows. It never changes once it is published.
 type Picture struct {
 	Status
+	Keys     *chain.Genesis  // under the best rules record that has been verified, which may not be in force yet
 	HasState bool            // at Head
 	Recent   []*chain.Header // see stage.Head.Recent
 	Seen     []time.Duration // when each of those was first seen, after the start
@@ -44,7 +45,8 @@ type Doing struct {
 
 // Freshness is the rules of package liveness that depend on when a reader asks. Any goroutine may call them.
 type Freshness interface {
-	Age(h *chain.Header, firstSeen, now time.Time) time.Duration
+	Age(block, pace Sighting, now time.Time) time.Duration
+	FinalAge(f FinalDates, now time.Time) time.Duration
 	Staleness(s Status, now time.Time) Staleness
 }
 

@@ -3,6 +3,7 @@ package blockstore
 import (
 	"encoding/json"
 	"errors"
+	"time"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/proof"
@@ -28,6 +29,8 @@ type Progress struct {
 	FinalityKey chain.Bytes `json:",omitempty"`
 	// FormerFinalityKeys lists the last of those that it has replaced, oldest first.
 	FormerFinalityKeys []chain.Bytes `json:",omitempty"`
+	// Doubted says that some of Final rests only on a former key, until the headers from a certificate of this one have reached it.
+	Doubted bool `json:",omitempty"`
 	// Unruled is the heights at which a block may have been applied, or have filled a gap, without Terms.Rule.
 	Unruled Spans `json:",omitempty"`
 	// RetiredUpTo is the highest block that was ever dropped since its key had been retired.
@@ -69,6 +72,8 @@ type Progress struct {
 
 	// HighWater, like the certificate and a halt, is also in the head record, and so outlives the blocks that it names.
 	HighWater HighWater
+	// FinalSeen dates the highest final block, on a chain with a maxFinalAge.
+	FinalSeen Sighting `json:",omitzero"`
 	// Ceiling, unless it is zero, is a final height that the head has not passed. A start that
 	// finds the state there need not replay the saved blocks to regain its former head.
 	Ceiling uint64 `json:",omitempty"`
@@ -80,6 +85,13 @@ type Progress struct {
 	Recorded uint64 `json:",omitempty"`
 
 	released releasedProgress // read, and never written
+}
+
+// Sighting says for how long a node had known the block at a height, when its own clock showed some time.
+type Sighting struct {
+	Height    uint64
+	Age       time.Duration
+	SavedAtMs int64
 }
 
 // DefaultHistory is the least number of blocks that a node keeps while Progress.History is zero.
