@@ -1366,6 +1366,9 @@
 - name: A rules record that is no news, or follows a bad one, costs no signature check
   never: 'now.Sub(c.rules.failedAt) < recordGap'
   test: TestForgedRecordsBanNobodyAndAreSeldomChecked
+- name: A retired key takes no head away from a later one
+  never: 's.undercutsHead(h)'
+  test: TestARetiredKeyTakesNoHeadFromALaterOneThoughTheCertificatesAreHidden
 - name: A retired key proves nothing
   never: 'p.cfg.Genesis.KeyRetired(m.Header.Height, p.cfg.Final().Height)'
   test: TestAKeyThatFinalityHasRetiredProvesNothing
