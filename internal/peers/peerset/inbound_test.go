@@ -11,8 +11,8 @@ import (
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/peers/addrbook"
 	"github.com/tessel-network/tessel/internal/peers/reputation"
-	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/wire"
 )
 
