@@ -6,8 +6,10 @@ package inbox
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -93,7 +95,8 @@ func errorOf(err error) *api.Error {
 }
 
 // isInterruption is true of an error that says only that no verdict came. A context's deadline is a net.Error.
+// The connection of a process that is killed mostly closes in good order, which gives an EOF.
 func isInterruption(err error) bool {
 	_, ofNetwork := errors.AsType[net.Error](err)
-	return ofNetwork || errors.Is(err, context.Canceled)
+	return ofNetwork || slices.ContainsFunc([]error{context.Canceled, io.EOF, io.ErrUnexpectedEOF, io.ErrClosedPipe}, func(e error) bool { return errors.Is(err, e) })
 }

@@ -5,6 +5,7 @@
 package forward
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -28,6 +29,8 @@ const (
 	// A gateway error leaves a transaction's fate unknown. For cutOffPeriod after one, a URL gets no other while a probe
 	// gets such an error too. The period ends because a sound URL may answer every probe in that way.
 	cutOffPeriod = 30 * time.Second
+	// redialPeriod is how often connections are made anew while no URL takes transactions.
+	redialPeriod = time.Second
 	// warningPeriod is the least time between two warnings about one URL.
 	warningPeriod = time.Minute
 )
@@ -49,8 +52,9 @@ type Forwarder struct {
 	log    *slog.Logger
 	quota  quota
 
-	mu      sync.Mutex
-	targets []*target // the last to have given a verdict is first
+	mu          sync.Mutex
+	targets     []*target // the last to have given a verdict is first
+	redialledAt time.Time
 }
 
 // target is one URL.
@@ -60,6 +64,9 @@ type target struct {
 	// silent is set after a timeout. The URL then gets no transaction until it has answered a probe, so that
 	// a signer which hangs does not swallow those that arrive while its group elects another.
 	silent atomic.Bool
+	// unansweredSince is when the first call began that its caller gave up, since the URL last answered.
+	// So its silence is timed across callers that each wait for less than answerTimeout.
+	unansweredSince atomic.Pointer[time.Time]
 	// cutOffAt is when the URL's proxy last answered a transaction with a gateway error.
 	cutOffAt atomic.Pointer[time.Time]
 	warnedAt time.Time // guarded by the Forwarder's lock
@@ -68,6 +75,12 @@ type target struct {
 func (t *target) wasCutOff() bool {
 	at := t.cutOffAt.Load()
 	return at != nil && time.Since(*at) < cutOffPeriod
+}
+
+// abandon notes a call whose caller has gone, and returns since when the URL has given no answer.
+func (t *target) abandon(began time.Time) (since time.Time) {
+	t.unansweredSince.CompareAndSwap(nil, &began)
+	return *cmp.Or(t.unansweredSince.Load(), &began)
 }
 
 // New takes URLs that have passed CheckURL. It connects when it is first used.
@@ -100,6 +113,10 @@ func (f *Forwarder) Send(ctx context.Context, caller netip.Prefix, transaction a
 	call := encodeCall(transaction)
 	var reasons []string
 	for _, t := range f.inOrder() {
+		if ctx.Err() != nil {
+			break
+		}
+		began := time.Now()
 		err := f.offer(ctx, t, call)
 		failed, ok := errors.AsType[*failure](err)
 		if !ok {
@@ -108,13 +125,27 @@ func (f *Forwarder) Send(ctx context.Context, caller netip.Prefix, transaction a
 		}
 		if ctx.Err() == nil {
 			f.note(t, failed)
+		} else if since := t.abandon(began); time.Since(since) >= answerTimeout {
+			f.note(t, &failure{cause: context.DeadlineExceeded})
 		}
 		if failed.maybeTaken {
 			return api.ErrOutcomeUnknown.With("the transaction was sent on, and may have been accepted: the sequencer %s", failed.summary)
 		}
 		reasons = append(reasons, "one "+failed.summary)
 	}
+	f.redial()
 	return &api.Error{Code: api.ErrNotLive.Code, Message: "no sequencer took the transaction, so it can be sent again: " + strings.Join(reasons, "; ")}
+}
+
+// redial has the next calls look their names up again. One may point at another machine by now,
+// and refusals would keep the connection to the old one open for ever.
+func (f *Forwarder) redial() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.redialledAt) >= redialPeriod {
+		f.redialledAt = time.Now()
+		f.Close()
+	}
 }
 
 // offer returns a URL's verdict, or a *failure.
@@ -141,6 +172,7 @@ func (f *Forwarder) prefer(t *target) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.targets = slices.Insert(f.without(t), 0, t)
+	t.unansweredSince.Store(nil)
 }
 
 // note puts a URL that has failed last.
@@ -148,6 +180,7 @@ func (f *Forwarder) note(t *target, failed *failure) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.targets = append(f.without(t), t)
+	t.unansweredSince.Store(nil)
 	now := time.Now()
 	if errors.Is(failed.cause, context.DeadlineExceeded) {
 		t.silent.Store(true)

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"net/url"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,6 +24,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/internal/util/testport"
 	"github.com/tessel-network/tessel/sequencer/inbox"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
@@ -121,7 +124,8 @@ func TestOnlyWhatWasCertainlyNotTakenGoesToTheNextURL(t *testing.T) {
 		goesOn bool
 	}{
 		"a hash":               {200, `{"result":"0x12"}`, nil, false},
-		"null":                 {200, `{"result":null}`, nil, false},
+		"null":                 {200, `{"result":null}`, api.ErrOutcomeUnknown, false},
+		"some word":            {200, `{"result":"error"}`, api.ErrOutcomeUnknown, false},
 		"false":                {200, `{"result":false}`, api.ErrRejected, false},
 		"a rejection":          {200, `{"error":{"code":3,"message":"nonce too low","data":"0x"}}`, api.ErrRejected, false},
 		"an error, no code":    {200, `{"result":null,"error":{"message":"full"}}`, api.ErrOutcomeUnknown, false},
@@ -189,7 +193,7 @@ func TestASignerThatIsDownBehindItsProxyCostsOneTransactionAndIsUsedAgainWhenItI
 }
 
 func TestAPoolThatDoesNotAnswerItsInboxHasNotRejected(t *testing.T) {
-	for _, lost := range []error{&url.Error{Op: "Post", Err: io.EOF}, syscall.ECONNRESET, os.ErrDeadlineExceeded, context.Canceled} {
+	for _, lost := range []error{&url.Error{Op: "Post", Err: io.EOF}, syscall.ECONNRESET, os.ErrDeadlineExceeded, context.Canceled, io.EOF, io.ErrUnexpectedEOF, io.ErrClosedPipe} {
 		url := serve(t, inbox.Handler{Accept: func(context.Context, []byte) error { return fmt.Errorf("calling the pool: %w", lost) }}.ServeHTTP)
 		expect(t, forwarderTo(t, url), lost.Error(), api.ErrOutcomeUnknown)
 	}
@@ -215,6 +219,23 @@ func TestALeaderThatHangsCostsOneTransactionAndIsUsedAgainWhenItWakes(t *testing
 	expect(t, f, "after a handover", nil)
 }
 
+func TestALeaderThatHangsIsPassedOverThoughNoCallerWaitsForLong(t *testing.T) {
+	testmark.Slow(t)
+	a, b := newSigner(t, true), newSigner(t, true)
+	f := forwarderTo(t, a.url, b.url)
+	a.pause.Lock()
+	defer a.pause.Unlock()
+	const patience = answerTimeout / 5
+	for range 60 {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		err := f.Send(ctx, netip.Prefix{}, api.Transaction{Transaction: []byte("tx")})
+		if cancel(); err == nil {
+			return
+		}
+	}
+	t.Errorf("the signer that hangs was sent %d transactions, and the other %d", a.calls.Load(), b.calls.Load())
+}
+
 func TestTransactionsAreForwardedThoughEachLookupTakesLongerThanACallMay(t *testing.T) {
 	testmark.Slow(t)
 	s := newSigner(t, true)
@@ -226,6 +247,30 @@ func TestTransactionsAreForwardedThoughEachLookupTakesLongerThanACallMay(t *test
 	expect(t, f, "first", nil)
 	f.Close()
 	expect(t, f, "on a new connection", nil)
+}
+
+func TestANameThatIsPointedAtAnotherMachineIsFollowedThoughTheOldOneStillAnswers(t *testing.T) {
+	port := strconv.Itoa(int(testport.Reserve(t)))
+	old, heir := newSigner(t, true), newSigner(t, true)
+	for host, s := range map[string]*signer{"127.0.0.2": old, "127.0.0.3": heir} {
+		listener, err := net.Listen("tcp", net.JoinHostPort(host, port))
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := &http.Server{Handler: inbox.Handler{Group: s, Accept: s.accept}}
+		defer server.Close()
+		go server.Serve(listener)
+	}
+	f := forwarderTo(t, "http://sequencer.test:"+port)
+	f.dialer.Lookup = func(context.Context, string) ([]string, error) {
+		return []string{map[bool]string{true: "127.0.0.2", false: "127.0.0.3"}[old.leads.Load()]}, nil
+	}
+	expect(t, f, "before", nil)
+	old.leads.Store(false)
+	for try := 0; try < 200 && f.Send(t.Context(), netip.Prefix{}, api.Transaction{Transaction: []byte("after")}) != nil; try++ {
+		time.Sleep(50 * time.Millisecond)
+	}
+	heir.expectTaken(t, "after")
 }
 
 func TestNothingIsDialledOutsideTheAllowedRanges(t *testing.T) {

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 
@@ -29,10 +30,15 @@ func verdictOf(status int, body []byte) error {
 		}
 	case status == http.StatusOK && reply.Result.Kind() == 'f':
 		return api.ErrRejected
-	case status == http.StatusOK && len(reply.Result) > 0 && reply.Error == nil:
+	case status == http.StatusOK && isAcceptance(reply.Result) && reply.Error == nil:
 		return nil
 	}
 	return &failure{summary: fmt.Sprintf("gave HTTP %d and no verdict", status), cause: fmt.Errorf("HTTP %d: %.200q", status, body), maybeTaken: !turnsAway(status), status: status}
+}
+
+// isAcceptance is true of the method's own result, and of a transaction's hash.
+func isAcceptance(result jsontext.Value) bool {
+	return result.Kind() == 't' || bytes.HasPrefix(result, []byte(`"0x`))
 }
 
 // isVerdict tells a JSON-RPC error from a proxy's error page, which may be JSON of the same shape.
