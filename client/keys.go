@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ type knownKeys struct {
 	mu      sync.Mutex
 	genesis *chain.Genesis
 	final   uint64 // the height of the highest certificate of its finality key
+	// floor is the height that a file with no record takes for final. No record makes a key good again that this has retired.
+	floor   uint64
 	askedAt time.Time
 }
 
@@ -37,8 +40,10 @@ func (v Verifier) known() *knownKeys {
 func (k *knownKeys) adopt(g *chain.Genesis) *chain.Genesis {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if g.Record() != nil && (k.genesis == nil || g.Record().ID().Beats(k.genesis.Record().ID())) {
-		if k.genesis == nil || !k.genesis.CurrentFinalityKey().Equal(g.CurrentFinalityKey()) {
+	if g.Record() == nil {
+		k.floor = max(k.floor, g.FinalHeight, max(g.Sequencers[len(g.Sequencers)-1].FromHeight, 1)-1)
+	} else if k.genesis == nil || g.Record().ID().Beats(k.genesis.Record().ID()) {
+		if !k.hasFinalityKeyOf(g) {
 			k.final = 0
 		}
 		k.genesis = g
@@ -49,14 +54,22 @@ func (k *knownKeys) adopt(g *chain.Genesis) *chain.Genesis {
 	return k.genesis
 }
 
-// noteFinal takes a certificate that a genesis has verified, or nil, and returns the highest height so far.
-func (k *knownKeys) noteFinal(g *chain.Genesis, c *chain.Certificate) uint64 {
+// hasFinalityKeyOf goes by the founding key until there is a record. The caller holds mu.
+func (k *knownKeys) hasFinalityKeyOf(g *chain.Genesis) bool {
+	if k.genesis == nil {
+		return bytes.Equal(g.FinalityKey, g.CurrentFinalityKey())
+	}
+	return k.genesis.CurrentFinalityKey().Equal(g.CurrentFinalityKey())
+}
+
+// noteFinal takes a certificate that a genesis has verified, or nil. It returns the highest height so far, and the floor.
+func (k *knownKeys) noteFinal(g *chain.Genesis, c *chain.Certificate) (final, floor uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if c != nil && k.genesis != nil && k.genesis.CurrentFinalityKey().Equal(g.CurrentFinalityKey()) {
+	if c != nil && k.hasFinalityKeyOf(g) {
 		k.final = max(k.final, c.Block.Height)
 	}
-	return k.final
+	return k.final, k.floor
 }
 
 func (k *knownKeys) due() bool {
@@ -111,7 +124,7 @@ func underRules[R any](ctx context.Context, v Verifier, read func(Verifier) (R, 
 }
 
 // checkKeyInUse fails for a block whose key is retired. Under a record that takes a certificate, or the
-// record's final height, so that a rotation can be announced ahead. A plain file retires all its keys but the last.
+// record's final height, so that a rotation can be announced ahead. A plain file retires all its keys but the last, for good.
 func (v Verifier) checkKeyInUse(ctx context.Context, h *chain.Header, at api.BlockID) error {
 	g := v.Genesis
 	last := g.Sequencers[len(g.Sequencers)-1].FromHeight
@@ -131,8 +144,8 @@ func (v Verifier) checkKeyInUse(ctx context.Context, h *chain.Header, at api.Blo
 		}
 	}
 	v.known().noteFinal(g, g.Record().FinalityCertificate())
-	final := max(v.known().noteFinal(g, c), g.FinalHeight)
-	if g.KeyRetired(h.Height, final) && !(at.Finalized && h.Height == final) { // a certificate vouches for that one
+	final, floor := v.known().noteFinal(g, c)
+	if final = max(final, g.FinalHeight); g.KeyRetired(h.Height, max(final, floor)) && !(at.Finalized && h.Height == final) { // a certificate vouches for that one
 		return fmt.Errorf("%w: block %s is %w by rules record %d; ask for it by hash", ErrUnverified, h.Ref(), errRetired, g.Record().Number)
 	}
 	return nil

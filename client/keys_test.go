@@ -83,6 +83,19 @@ func TestUnderARecordAKeyIsBelievedUntilFinalityRetiresIt(t *testing.T) {
 	}
 }
 
+func TestNoRecordMakesAKeyGoodAgainThatTheFileHasRetired(t *testing.T) {
+	var n ruledNode
+	v, forged := n.verifier(t), tell(t, network, "forged", time.Now())
+	v.Genesis.Sequencers = rotatedFrom(v.Genesis, 20, refchain.NewNetwork(2)).Sequencers
+	r := v.Genesis.NextRecord()
+	r.Sequencers = append(r.Sequencers, chain.Sequencer{FromHeight: 1000, PublicKey: refchain.Public(refchain.NewNetwork(3).SequencerKey)})
+	n.story.Store(&forged)
+	n.record.Store(refchain.SignRecord(r, 1))
+	if _, err := v.Get(t.Context(), api.Latest, []byte("k")); !errors.Is(err, client.ErrUnverified) {
+		t.Error("it has answered", err)
+	}
+}
+
 func TestAVerifierTakesOnlyTheRecordsFinalityKey(t *testing.T) {
 	var n ruledNode
 	v, heir, s := n.verifier(t), refchain.NewNetwork(2), tell(t, network, "true", time.Now())

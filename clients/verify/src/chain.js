@@ -124,9 +124,11 @@ async function withKeys (genesis, firstHash, record, id) {
     hasLastKeyAt: height => sequencerAt(height).publicKey === sequencers.at(-1).publicKey,
 
     // Under a record, a key is retired once finality has passed its last height. A certificate vouches for the last final block itself.
+    // A file with no record retires all its keys but the last, and no record makes those good again.
     isRetiredAt (height, isCertified) {
-      const top = Math.max(final, record.finalHeight)
-      return (isCertified ? height < top : height <= top) && sequencerAt(height).publicKey !== sequencerAt(top + 1).publicKey
+      const certified = Math.max(final, record.finalHeight)
+      const top = genesis.rules.record ? certified : Math.max(certified, genesis.finalHeight ?? 0, genesis.sequencers.at(-1).fromHeight - 1)
+      return height <= top && !(isCertified && height === certified) && sequencerAt(height).publicKey !== sequencerAt(top + 1).publicKey
     }
   }
 }

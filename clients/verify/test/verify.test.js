@@ -160,6 +160,9 @@ test('the installed package, in Chromium', async t => {
       'a record under the threshold': [/not signed with/, { lies: { getRules: () => sign(rotation(2, height, 0), [1, 1]), getHeader: byHeir } }],
       'an older record than it was given': [/not signed with/, { verifier: { record: revocation }, lies: { getRules: () => sign(rotation(1, height + 9, 0), [0, 1]) } }],
       'a key that the final height retires': [/record retires/, { block: height - 1, lies: { getRules: () => revocation } }],
+      'a key that the file retires, under a later rotation': [/record retires/, {
+        verifier: { genesis: { ...genesis, sequencers: rotation(1, height + 9, 0).sequencers } }, lies: { getRules: () => sign(rotation(1, height + 9, 0), [0, 1]) }
+      }],
       'a key that a certificate retires': [/record retires/, { keys: null, block: 1, lies: { getRules: () => sign(rotation(1, 2, 0), [0, 1]) } }]
     }
     for (const [name, [reason, options]] of Object.entries(cases)) {
