@@ -48,18 +48,28 @@ func openBugs(pages []page) (text string) {
 	return text
 }
 
-// knownIssues names each bug of the worst kind, and counts them all.
-func knownIssues(pages []page) string {
-	text := "\n| [Open bugs](../open.md#open-bugs) that | |\n|---|--:|\n"
-	for _, k := range kinds {
-		text += fmt.Sprintf("| %s | %d |\n", k.heading, len(ofKind(pages, k)))
-	}
-	worst := ofKind(pages, kinds[0])
-	if len(worst) > 0 {
-		text += fmt.Sprintf("\nThese %s:\n\n", kinds[0].heading)
-	}
-	for _, p := range worst {
-		text += fmt.Sprintf("- [%s](%s) %s\n", p.name, p.file, p.summary)
+// unfoldedKinds are the worst, whose bugs the README shows with the way to avoid them.
+const unfoldedKinds = 2
+
+// knownIssues has a line for each open bug. Those of the lesser kinds are folded, and have only their first sentence.
+func knownIssues(pages []page) (text string) {
+	for i, k := range kinds {
+		open, lines := ofKind(pages, k), ""
+		for _, p := range open {
+			line := p.summary
+			if first, _, more := strings.Cut(line, ". "); more && i >= unfoldedKinds {
+				line = first + "."
+			}
+			lines += fmt.Sprintf("- [%s](%s) %s\n", p.name, p.file, line)
+		}
+		switch {
+		case len(open) == 0:
+			text += fmt.Sprintf("\nNo open bug is known to %s.\n", k.heading)
+		case i < unfoldedKinds:
+			text += fmt.Sprintf("\n[Open bugs](../open.md#open-bugs) that %s:\n\n%s", k.heading, lines)
+		default:
+			text += fmt.Sprintf("\n<details><summary>Open bugs that %s: %d</summary>\n\n%s\n</details>\n", k.heading, len(open), lines)
+		}
 	}
 	return text
 }

@@ -31,7 +31,7 @@ func checkoutWith(pages map[string]string) fstest.MapFS {
 func TestEachListHasItsBugsWithLinksFromItsOwnDirectory(t *testing.T) {
 	files, err := outdated(checkoutWith(map[string]string{
 		"B10-a.md": "# B10. A\n\n**Open.** Keys are\nlost. [Avoid](../../docs/x.md#y) it.\n\nKind: data. Promise: 2.\n",
-		"B9-b.md":  "# B9. B\r\n\r\n**Partly open.** Late.\r\n\r\nKind: behind. Promise: 5: P42.\r\n",
+		"B9-b.md":  "# B9. B\r\n\r\n**Partly open.** Late. Wait.\r\n\r\nKind: behind. Promise: 5: P42.\r\n",
 		"B11-c.md": "# B11. C\n\n## How it showed\n",
 		"B12-d.md": "# B12. D\n\n**A limit.** See the manual.\n",
 	}))
@@ -39,8 +39,8 @@ func TestEachListHasItsBugsWithLinksFromItsOwnDirectory(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, wanted := range map[string][]string{
-		"README.md":       {"- [B10](journal/bugs/B10-a.md) Keys are lost. [Avoid](docs/x.md#y) it.\n\n" + end + "below\n", "| leave a node behind | 1 |"},
-		"journal/open.md": {"[Avoid](../docs/x.md#y)", "| [B9](bugs/B9-b.md) | Late. | partly open | 5: P42 |\n\n" + end},
+		"README.md":       {"- [B10](journal/bugs/B10-a.md) Keys are lost. [Avoid](docs/x.md#y) it.\n", "behind: 1</summary>\n\n- [B9](journal/bugs/B9-b.md) Late.\n", end + "below\n"},
+		"journal/open.md": {"[Avoid](../docs/x.md#y)", "| [B9](bugs/B9-b.md) | Late. Wait. | partly open | 5: P42 |\n\n" + end},
 		pagesDir + "/README.md": {"above\n" + begin,
 			"| [B9](B9-b.md) | B | partly open |\n| [B10](B10-a.md) | A | open |\n| [B11](B11-c.md) | C | fixed |\n| [B12](B12-d.md) | D | a limit |\n"},
 	} {
