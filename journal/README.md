@@ -24,6 +24,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [group-member.md](group-member.md) | A signer in a group: the high-water mark, hot standbys, passing the lead, and why the roll call went |
 | [signing-rules.md](signing-rules.md) | Why each block outweighs, how finality is settled in the journal, what an operator may overrule, and how a group takes up new kinds of entry |
 | [slow-leaders.md](slow-leaders.md) | Why a busy leader's commits queued, and the one rule by which the lead passes to a better member |
+| [commit-or-leave.md](commit-or-leave.md) | Why a leader that commits nothing resigns, and how the members share the limit |
 | [standbys-release.md](standbys-release.md) | Why a standby of three publishes a block before its far leader can, and why that is safe |
 | [nearest-leader.md](nearest-leader.md) | How the lead first returned to a near member. **Replaced** by [slow-leaders](slow-leaders.md) |
 | [one-signer.md](one-signer.md) | A lone signer as a group of one, and what still sets it apart |

@@ -20,6 +20,8 @@ const (
 	stepTime = 8 * time.Second
 	// idleTime is how long a caller that has named no time may stay away. It exceeds the usual block intervals.
 	idleTime = 20 * time.Second
+	// refusalTime is ample for the lead to go round five members that each wait for an engine and give up.
+	refusalTime = 2 * time.Minute
 )
 
 // lease is the time by which a leader's caller must be back. A caller that is slow but does come
@@ -83,6 +85,33 @@ func (m *member) checkStep() error {
 	return nil
 }
 
+// refusals are the times that the caller has passed the lead on, since the journal's tip last moved.
+// One is a planned stop. More show that the lead goes round because no member's program can build.
+type refusals struct {
+	mu       sync.Mutex
+	count    int
+	tipEntry uint64
+	lastAt   time.Time
+}
+
+func (r *refusals) note(tipEntry uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if tipEntry != r.tipEntry || time.Since(r.lastAt) > refusalTime {
+		r.count = 0
+	}
+	r.count, r.tipEntry, r.lastAt = r.count+1, tipEntry, time.Now()
+}
+
+func (r *refusals) check(tipEntry uint64) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.count < 2 || tipEntry != r.tipEntry || time.Since(r.lastAt) > refusalTime {
+		return nil
+	}
+	return fmt.Errorf("its program has given up the lead %d times, and no block has been confirmed meanwhile; its log should say why", r.count)
+}
+
 // try is how an attempt to follow or to lead has ended.
 type try struct {
 	at  time.Time
@@ -123,7 +152,8 @@ func (m *member) obstacle() error {
 	if !errors.As(stopped, new(*Conflict)) { // a standby's own failure may follow from it, and must not hide the cure
 		stopped = errors.Join(m.conflict(), stopped)
 	}
-	return cmp.Or(m.checkStep(), m.lease.check(), stopped, m.publisher.failure(), m.contact.check(time.Time{}))
+	return cmp.Or(m.checkStep(), m.lease.check(), stopped, m.publisher.failure(), m.contact.check(time.Time{}),
+		m.keyTrial.check(), m.refusals.check(m.journal.State().TipEntry))
 }
 
 // passUnusedLead keeps the chain from waiting for a member that is elected while it is far
@@ -139,6 +169,9 @@ func (m *member) passUnusedLead() {
 		case <-time.After(takeOverTime):
 			r := m.reign.Load()
 			unused := (r == nil && wasStandby && m.reigns.Load() == reigns) || (r != nil && r.term != lead.Term)
+			if m.checkStep() != nil {
+				m.keyTrial.doubt()
+			}
 			if lead.Mine && (unused || m.checkStep() != nil || (m.lease.check() != nil && m.hasHeir())) {
 				_ = m.log.PassLead(m.ctx) // it is tried again
 			}

@@ -372,7 +372,7 @@ func TestAJournalThatCatchesUpFromAnExportTakesTheBlocksOfKeysThatItLearnsLast(t
 		empty, err := journal.Open(vfs.NewMem(), "/", ruledGenesis())
 		g.check(err)
 		entries, _ := m.journal.Export(0)
-		g.check(errors.Join(empty.Import(entries), entries.Close()))
+		g.check(empty.Import(entries))
 		if now := empty.State(); now.Base.Ref() != tip.Ref() || now.End != m.journal.State().End || !slices.Equal(empty.Record().Encode(), m.journal.Record().Encode()) {
 			g.Errorf("it ends at %+v", now)
 		}

@@ -93,7 +93,6 @@ func TestOnlyAMembersIntroductionByALaterLogIsFollowed(t *testing.T) {
 func TestWhatADeadLeaderLeftInItsConnectionIsNotSavedAfterARelease(t *testing.T) {
 	c := runningCluster(t, 3)
 	entries, _ := c.machines[0].group().Journal().Export(0)
-	defer entries.Close()
 	c.kill(c.machines...)
 	c.restartOn(c.machines[1], vfs.NewCrashableMem())
 	g := c.machines[1].group()

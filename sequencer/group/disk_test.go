@@ -329,7 +329,7 @@ func TestAnEntryIsSavedInOneRoundOfSyncsThoughASnapshotIsBeingSaved(t *testing.T
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.saved, s.syncJournal = func(time.Time) {}, func() error { return nil }
+	s.saved, s.journal = func(time.Time) {}, new(journal.Journal)
 	_ = s.StoreLog(&raft.Log{Index: 1, Term: 1})
 	syncs.Add(4) // the snapshot, two entries and their directory
 	armed.Store(true)

@@ -200,7 +200,8 @@ func (f *fitness) fitFirst(heirs roster) roster {
 	return append(first, rest...)
 }
 
-// passUnattendedLead gives the lead to a member with a sequencer while this one has none. An open sequencer sees to that itself.
+// passUnattendedLead gives the lead to a member with a sequencer while this one has none, and to a fit one
+// while this one's journal has lost a file. An open sequencer sees to any other obstacle itself.
 func (g *Group) passUnattendedLead() {
 	for g.pause(retryPause) {
 		if lead, _ := g.Lead(); !lead.Mine {
@@ -210,6 +211,8 @@ func (g *Group) passUnattendedLead() {
 		others, _ := g.Others()
 		if !own.Open && slices.ContainsFunc(others, func(s journal.Standing) bool { return s.Open }) {
 			_ = g.PassLead(g.ctx) // it is tried again
+		} else if g.holdings.check() != nil && slices.ContainsFunc(others, func(s journal.Standing) bool { return s.Fit }) {
+			_ = g.succession.passLead(g.ctx, "", true)
 		}
 	}
 }

@@ -102,7 +102,9 @@ func (h *succession) passLeadTo(ctx context.Context, heir Member, building bool)
 	h.leadership.announce(journal.Lead{Term: h.raft.CurrentTerm()})
 	h.heir.Store(raft.ServerID(heir.ID()))
 	defer h.heir.Store(raft.ServerID(""))
-	h.election.allowElection(voteTimeouts) // which Raft also gives the heir to receive the last blocks
+	// Raft gives the heir the time of an election to receive the last blocks. From a slow leader that takes longer.
+	h.election.needed.Store(int64(max(time.Duration(h.election.needed.Load()), min(2*h.ranking.lastCommit(), commitTimeout/2))))
+	h.election.allowElection(voteTimeouts)
 	if err = h.await(h.raft.LeadershipTransferToServer(heir.server())); err != nil {
 		h.leadership.failedAt[heir.ID()] = h.store.last()
 	}

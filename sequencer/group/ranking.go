@@ -82,6 +82,13 @@ func (r *ranking) took(d *durations, began time.Time) {
 	d.fresh = appendLast(maxProposals, d.fresh, time.Since(began))
 }
 
+// lastCommit is how long this member's commits have taken lately, or zero.
+func (r *ranking) lastCommit() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Max(slices.Concat([]time.Duration{0}, r.commits.medians, r.commits.fresh))
+}
+
 // cost is a member's, as it tells the others.
 type cost struct {
 	Reach time.Duration `json:",omitzero"` // zero if it hears no majority

@@ -102,7 +102,6 @@ func TestAReleaseGoesOnFromAJournalWhoseTransferWasCut(t *testing.T) {
 			c.commit(3)
 			c.settle()
 			entries, _ := source.group().Journal().Export(0)
-			defer entries.Close()
 			c.kill(c.machines...)
 			c.start(ahead)
 			if err := ahead.group().Journal().Import(entries); err != nil {

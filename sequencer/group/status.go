@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -51,7 +50,6 @@ func (g *Group) status(heard answers) Status {
 	var voting int
 	var leaderTerm uint64
 	var unfit []string
-	var final chain.Ref
 	for _, s := range members {
 		theirs, ok := heard.from(s.Member)
 		if s.Member.ID() == g.self.ID() {
@@ -82,13 +80,11 @@ func (g *Group) status(heard answers) Status {
 		if theirs.Unfit != "" {
 			unfit = append(unfit, m.Address)
 		}
-		if theirs.Standing.Finalized.Height > final.Height {
-			final = theirs.Standing.Finalized
-		}
 		status.Members = append(status.Members, m)
 	}
-	if tip := g.Journal().State().Base; tip != nil && status.Format >= journal.DecisionsFormat { // before which nothing is settled
-		if err := g.Journal().CheckSigned(tip.Ref(), final); err != nil {
+	// In an earlier format nothing is settled. A block whose file this member has lost is no other signer's.
+	if tip := g.Journal().State().Base; tip != nil && status.Format >= journal.DecisionsFormat && g.holdings.check() == nil {
+		if err := g.Journal().CheckSigned(tip.Ref(), heard.finalized()); err != nil {
 			status.Unadopted = err.Error()
 		}
 	}

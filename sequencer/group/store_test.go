@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/hashicorp/raft"
+
+	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
 func TestAPowerCutAtAnyStepOfTheLogKeepsEverySavedEntryAndBringsNoReplacedOneBack(t *testing.T) {
@@ -42,7 +44,7 @@ func TestAPowerCutAtAnyStepOfTheLogKeepsEverySavedEntryAndBringsNoReplacedOneBac
 		if err != nil {
 			t.Fatal(err)
 		}
-		s.saved, s.syncJournal = func(time.Time) {}, func() error { return nil }
+		s.saved, s.journal = func(time.Time) {}, new(journal.Journal)
 		return s
 	}
 	dataOf := func(index, term uint64) []byte { return bytes.Repeat([]byte{byte(index), byte(term)}, 5000) }

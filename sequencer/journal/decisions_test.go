@@ -33,7 +33,7 @@ func TestDecisionsOutlastACrashForgettingAndAnExportFromAnyPosition(t *testing.T
 			r.crash()
 			other := newRig(t)
 			entries, size := r.Export(0)
-			r.check(errors.Join(other.Import(io.LimitReader(entries, size)), entries.Close()))
+			r.check(other.Import(io.LimitReader(entries, size)))
 			other.crash()
 			for _, now := range []journal.State{r.State(), other.State()} {
 				if now.End != end || now.Tip.Ref() != tip.Ref() || now.Decisions != *want.Decisions {

@@ -26,6 +26,16 @@ type file struct {
 	offsets        []int64         // of each header, and then of the file's end
 }
 
+// fileNamed has only what a name tells. It is nil unless that is of an entry with a tip.
+func fileNamed(name string) *file {
+	f := &file{offsets: []int64{0}}
+	_, err := fmt.Sscanf(name, fileName, &f.number, &f.height, &f.suffix)
+	if err != nil || slices.Contains(decisionsNames, name) || (f.suffix != blocksSuffix && f.suffix != moveSuffix) {
+		return nil
+	}
+	return f
+}
+
 func fileOf(e Entry) *file {
 	f := &file{number: e.After.Count, height: e.Tip().Height, suffix: blocksSuffix, offsets: []int64{0}}
 	if e.MoveTo != nil {
@@ -60,7 +70,15 @@ func (j *Journal) damaged(f *file) error {
 // write makes an entry's file durable, but for its name. That comes after the last one's, so a power cut leaves no gap.
 func (j *Journal) write(f *file, e Entry) error {
 	draft := j.fs.PathJoin(j.dir, draftName)
-	out, err := j.fs.Create(draft, vfs.WriteCategoryUnspecified)
+	if err := errors.Join(j.fill(draft, e), j.awaitName()); err != nil {
+		return err
+	}
+	return j.fs.Rename(draft, j.path(f))
+}
+
+// fill writes an entry to a new file, and syncs that.
+func (j *Journal) fill(path string, e Entry) error {
+	out, err := j.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -69,10 +87,7 @@ func (j *Journal) write(f *file, e Entry) error {
 			_, err = out.Write(slices.Concat(block...)) // a copy, as a vfs.File may change what it is given
 		}
 	}
-	if err := errors.Join(err, out.SyncData(), out.Close(), j.awaitName()); err != nil {
-		return err
-	}
-	return j.fs.Rename(draft, j.path(f))
+	return errors.Join(err, out.SyncData(), out.Close())
 }
 
 // readHeaders fills in a file of which only the name is known. It skips the payloads, which may be gigabytes in all.

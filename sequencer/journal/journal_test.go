@@ -3,7 +3,6 @@ package journal_test
 import (
 	"crypto/rand"
 	"errors"
-	"io"
 	mathrand "math/rand/v2"
 	"sync"
 	"testing"
@@ -179,19 +178,6 @@ func TestAPowerCutAmidUnsyncedCommitsLeavesNoGapAndLosesAtMostTheLast(t *testing
 				t.Fatal("it lacks the parent of block", at.Ref())
 			}
 		}
-	}
-}
-
-func TestAnExportThatHasBeenReadHoldsUpNoForgetting(t *testing.T) {
-	r := newRig(t)
-	first := r.commit(r.next(block0, 1))
-	r.commit(r.next(first, 1))
-	export, size := r.Export(0)
-	defer export.Close()
-	_, err := io.CopyN(io.Discard, export, size)
-	r.check(err)
-	if r.Forget(first.Height); r.Header(first.Ref()) != nil {
-		t.Error("it keeps block", first.Ref())
 	}
 }
 

@@ -1,0 +1,75 @@
+package group
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer/journal"
+)
+
+// holdings find a file that this member's journal has lost. By itself a journal cannot tell that from a gap below
+// finality, or from another signer's block. But all members have had the same entries, so it is enough to compare.
+//
+// Such a member would sign on an old tip, or take the group's own block for a thief's. So it leaves the lead to the
+// others, until finality has passed the block. It still votes, since its log is sound.
+type holdings struct {
+	mu      sync.Mutex
+	own     span
+	since   uint64 // the length of the journal when own.Base last changed
+	missing error
+}
+
+// span is the unbroken run of blocks that a journal holds at the end of its chain.
+type span struct {
+	End      journal.Position
+	Base     chain.Ref // the highest block that it does not hold
+	LastFile uint64    // the number of the entry that gives it its tip
+}
+
+// measure comes before a survey, so that the answers are no older.
+func (h *holdings) measure(j *journal.Journal) {
+	now, own := j.State(), span{}
+	if now.Base != nil {
+		own.End, own.LastFile = now.End, now.TipEntry
+		own.Base, _ = j.Path(chain.Ref{}, now.Base.Ref())
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if own.Base != h.own.Base {
+		h.since = own.End.Count
+	}
+	h.own = own
+}
+
+// compare takes a survey's answers, and the settled block.
+func (h *holdings) compare(heard answers, settled chain.Ref) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.missing = nil
+	sure := max(settled.Height, heard.finalized().Height)
+	for _, theirs := range heard {
+		switch s := theirs.Span; {
+		case h.own == span{} || !theirs.caughtUp():
+		case s.End == h.own.End && s.LastFile > h.own.LastFile:
+			h.missing = fmt.Errorf("its journal has lost the file of entry %d, which %s has", s.LastFile, theirs.Address)
+		case s.End.Count >= h.since && s.Base.Height < h.own.Base.Height && h.own.Base.Height > sure:
+			h.missing = fmt.Errorf("its journal has lost the file of block %d, which %s has", h.own.Base.Height, theirs.Address)
+		}
+	}
+}
+
+func (h *holdings) span() span {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.own
+}
+
+func (h *holdings) check() error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.missing == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; wait until that is final, or %s", h.missing, rebuildAdvice)
+}
