@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/sequencer/group"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -20,6 +22,8 @@ const (
 	sourcePeriod = 20 * time.Millisecond
 	// idleLimit is how long a member leads with no block to sign. It cannot tell an idle sequencer from a source that has lost that.
 	idleLimit = 15 * time.Second
+	// sourceLag is how long a member's source may lack a block that the group has signed.
+	sourceLag = 10 * time.Second
 )
 
 // copied remembers what one Tessel block carries, which is mostly the head.
@@ -29,6 +33,41 @@ type copied struct {
 	finalityAt time.Time    // when the source was last asked for its final block
 	idle       journal.Lead // in which the source has had no next block
 	idleSince  time.Time
+}
+
+// withSource adds a failure of the source to what keeps a member from building, since a standby's sequencer never calls that.
+type withSource struct {
+	*group.Group
+	signer *Signer
+}
+
+func (g withSource) ShowObstacle(ofSequencer func() error) {
+	if ofSequencer == nil {
+		g.Group.ShowObstacle(nil)
+		return
+	}
+	g.Group.ShowObstacle(func() error { return cmp.Or(ofSequencer(), *cmp.Or(g.signer.ofSource.Load(), new(error))) })
+}
+
+// watchSource asks the source for a block that was signed a while ago.
+func (s *Signer) watchSource(ctx context.Context) {
+	var heights []uint64 // of the group's tip, at each of the last looks
+	for source := (Engine{rpc: s.cfg.Source}); ctx.Err() == nil; sleep(ctx, checkPeriod) {
+		height := s.first.Height
+		if tip := s.member.Journal().State().Base; tip != nil {
+			height = tip.Height
+		}
+		heights = append(heights[max(0, len(heights)-int(sourceLag/checkPeriod)):], height)
+		asking, cancel := context.WithTimeout(ctx, promptTimeout)
+		var latest hexutil.Uint64
+		err := source.call(asking, &latest, "eth_blockNumber")
+		if cancel(); err == nil && len(heights) > int(sourceLag/checkPeriod) && uint64(latest) < s.numberAt(slices.Min(heights)) {
+			err = fmt.Errorf("its source is at Ethereum block %d, and the group has signed %d", latest, s.numberAt(height))
+		} else if isRefusal(err) { // as by a rate limit, so it is up
+			continue
+		}
+		s.ofSource.Store(&err)
+	}
 }
 
 // copyStep signs the source's next block, if it has one. It unwinds only for a longer branch or a final block, so a source that is merely behind takes no block back.

@@ -196,6 +196,14 @@ describe("a group that signs another sequencer's blocks", () => {
     }
     await until(async () => await hashAt(signed + 3) === await hashAt(signed + 3, source))
   })
+
+  it('names a standby whose source has fallen behind, or is down', async () => {
+    const problem = async () => (await failureOf(['tessel', 'group', 'status', '--dir', at('signers/signer1/group')])).stdout
+    await until(async () => /its source is at/.test(await problem()))
+    const standby = await net.leader() % 3 + 1
+    await net.kill('geth' + standby)
+    await until(async () => /connection refused/.test(await problem()) && !await isReady(net.processes['signer' + standby].rpc))
+  })
 })
 
 describe('a lone signer', () => {

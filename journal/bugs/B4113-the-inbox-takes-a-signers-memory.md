@@ -13,8 +13,8 @@ The server had Go's default of 1 MB for headers, and read any number of bodies a
 
 ## What is left
 
-Sixteen slow callers can hold up large transactions, and nothing limits the number of connections. The guide puts the inbox behind a proxy.
+Sixteen slow callers could still hold up large transactions, until [B5109](B5109-slow-callers-held-the-inbox.md).
 
 ## Test
 
-`TestOnlyAFewLargeRequestsAreReadAtOnceAndSmallOnesPassThem` in `cmd/tessel-signer`. No test holds the limit on headers.
+`TestOnlyAFewLargeRequestsAreServedAtOnceAndSmallOnesPassThem` in `cmd/tessel-signer`. No test holds the limit on headers.

@@ -1,0 +1,30 @@
+# B5102. Dropped payments were made later, and removed ones were forgotten unoffered
+
+**Fixed.** A majority saves each drop before the block that leaves it out, and a removed block is kept until it is done.
+
+## How it showed
+
+A model, as a tester, found all three on real processes.
+
+- `reports/02`: an unwind dropped a sender's two payments. It paid the second payee again, and the old second payment was then made too.
+- `evm/05`: 32 blocks after a drop, a handover made the dropped payment, in place of a later transaction that had a hash.
+- `evm/12`: finality moved to a branch that was 1,200 blocks longer, and none of 350 payments with receipts was offered again.
+
+## Cause
+
+A drop changed only the leader's memory. geth puts removed transactions back into its pool by itself. Saved blocks were forgotten 1,024 blocks above their own top, whether or not they had been offered.
+
+## Fix
+
+A drop goes to three places: to what a majority keeps, to the pool, which is emptied, and as a record into a majority's `removed` files. Each block that the pool proposes is checked against what is kept, and built again without what has been dropped.
+Once nothing of a saved block waits, a record says so, and replaces it. [The design](../kept-is-the-record.md) says why records have the form of blocks.
+
+All three scripts pass.
+
+## Test
+
+In `examples/ethereum`: `TestADroppedSendersLaterPaymentIsNotMadeThoughThePoolHasItBack`, `TestADropOutlivesItsLeaderThoughTheNextHasMissedIt`, `TestBlocksThatAreDoneLeaveTheFileAndNoMemberBringsThemBack` and `TestRemovedTransactionsAreOfferedHoweverFarFinalityHasPassedThem`.
+
+## Cost
+
+A block with drops takes two more round trips and a round of fsyncs. The file keeps 32 bytes for good of each removed block that had transactions. While a member of `695a081f` leads, it ignores the records.

@@ -1,0 +1,32 @@
+# B5104. Cheap or large transactions shut out those that paid, and geth's settings decided which got a block
+
+**Fixed.** Room is shared by sender and by tip, bytes go to those that pay most for them, and the signer has the last word on each block.
+
+## How it showed
+
+A model, as a tester, found `evm/02` and the blob transaction on real processes. The journal had admitted K14 and K15.
+
+- `evm/02`: 516 transactions of one account bid exactly the base fee. No block took them, they cost nothing, and every other was refused.
+- K14: eight large transactions filled each block's bytes with a third of its gas target, so the base fee never rose against them.
+- K15: with geth's default `--miner.gasprice`, a low tip got a hash and no block. Without `--txpool.nolocals`, a cancelled payment could come back.
+- A blob transaction that was sent to a signer's own geth failed every build.
+
+## Cause
+
+geth's pool alone chose a block's transactions, by rules and settings that the signer could not see. The room's second half was open to anything that bid the base fee.
+
+## Fix
+
+The pool only proposes a block. The signer takes out blob transactions and what has been dropped or replaced, and adds what it keeps that is overdue. So both flags now only save time. If bytes are scarce, it chooses by the tip for each byte.
+One sender gets an eighth of the room for what no block can take. From half of the room on, the lowest tip doubles 64 times. A replacement needs no room.
+
+The script of `evm/02` passes: blocks now take those transactions, and they pay.
+
+## Test
+
+In `engineapi`: `TestABidThatPaysGetsInThoughCheaperOnesHaveTakenAllThatTheyCan`, `TestTransactionsThatNoBlockCanTakeLeaveRoomForTheOthers` and `TestAReplacementNeedsNoRoomButMustOutbidWhatIsKept`.
+In `examples/ethereum`: `TestLargeTransactionsDoNotCrowdOutOneThatPaysMoreForEachByte`, `TestATransactionWhoseTipIsUnderTheClientsLowestGetsABlock` and `TestABlobTransactionInThePoolStopsNoBlock`.
+
+## Cost
+
+A load with tips of 1 gwei can use 73% of the room, and one with tips of 1 wei half. `--miner.gasprice` no longer keeps a low tip out; `--txpool.pricelimit` does. A block that is changed is built twice.
