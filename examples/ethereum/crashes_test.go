@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/core/rawdb"
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/ethdb"
 	"github.com/ethereum/go-ethereum/ethdb/pebble"
 	"github.com/ethereum/go-ethereum/rpc"
@@ -133,6 +134,37 @@ func TestGethFollowsAgainAfterACrashAmidAReorg(t *testing.T) {
 			}
 		})
 	}
+}
+
+// geth syncs its freezer, and not its other files, so a power cut can leave them with different branches.
+func TestGethFollowsAgainThoughOnlyItsFreezerHasTheNewBranch(t *testing.T) {
+	p := newArchiveProvider(t)
+	p.stallFinality()
+	p.advance(8)
+	p.send(&payee, 1, nil)
+	p.awaitBalance(1)
+	p.check(p.stopGeth())
+	p.reorgAndDrop(6)
+	paid := p.send(&payee, 2, nil)
+	p.advance(8)
+	store, err := pebble.New(filepath.Join(p.dir, "geth/geth/chaindata"), 0, 0, "", false)
+	p.check(err)
+	db, err := rawdb.Open(store, rawdb.OpenOptions{Ancient: filepath.Join(p.dir, "geth/geth/chaindata/ancient")})
+	p.check(err)
+	var blocks types.Blocks
+	var receipts []types.Receipts
+	for number := range paid.BlockNumber.Uint64() + 2 {
+		blocks = append(blocks, p.engine().chain.GetBlockByNumber(number))
+		receipts = append(receipts, p.engine().chain.GetReceiptsByHash(blocks[number].Hash()))
+	}
+	_, err = rawdb.WriteAncientBlocks(db, blocks, types.EncodeBlockReceiptLists(receipts))
+	p.check(errors.Join(err, db.Close()))
+	p.startGeth("geth", p.ethereum)
+	p.awaitBalance(2)
+	p.await("the receipt", func() error {
+		_, err := p.reader.TransactionReceipt(t.Context(), paid.TxHash)
+		return err
+	})
 }
 
 func TestTheFinalBlockDoesNotGoBackWhenGethLosesItInACrash(t *testing.T) {
