@@ -12,6 +12,7 @@ import (
 	"github.com/tessel-network/tessel/client"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/ops/jsonrpc"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // ruledNode says what it is set to.
@@ -109,5 +110,17 @@ func TestAVerifierTakesOnlyTheRecordsFinalityKey(t *testing.T) {
 		if _, err := v.Get(t.Context(), api.Finalized, []byte("k")); !errors.Is(err, want) {
 			t.Errorf("want %v, got %v", want, err)
 		}
+	}
+}
+
+func TestAnHonestBlockOfARetiredKeyIsRefusedButNotCalledALie(t *testing.T) {
+	testmark.KnownBug(t, "B5514")
+	var n ruledNode
+	v, old := n.verifier(t), tell(t, network, "old", time.Now())
+	n.story.Store(&old)
+	n.record.Store(refchain.SignRecord(rotatedFrom(v.Genesis, 10, refchain.NewNetwork(2)), 1))
+	n.certificate.Store(chain.SignCertificate(v.Genesis.Network(), chain.Ref{Height: 50}, network.FinalityKey))
+	if _, err := v.Header(t.Context(), api.AtHeight(1)); err == nil || errors.Is(err, client.ErrUnverified) {
+		t.Error("it has answered", err)
 	}
 }

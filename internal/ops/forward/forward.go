@@ -26,8 +26,8 @@ const (
 	// answerTimeout is for one URL's verdict, and dialTimeout for a connection to it or for a probe.
 	answerTimeout = 5 * time.Second
 	dialTimeout   = 2 * time.Second
-	// A gateway error leaves a transaction's fate unknown. For cutOffPeriod after one, a URL gets no other while a probe
-	// gets such an error too. The period ends because a sound URL may answer every probe in that way.
+	// Silence or a gateway error leaves a transaction's fate unknown. For cutOffPeriod after one, a URL gets no other while a probe
+	// fails too. The period ends because a sound URL may fail every probe.
 	cutOffPeriod = 30 * time.Second
 	// redialPeriod is how often connections are made anew while no URL takes transactions.
 	redialPeriod = time.Second
@@ -61,9 +61,9 @@ type Forwarder struct {
 type target struct {
 	url  string
 	host string // all that is logged, since the rest may hold a secret
-	// silent is set after a timeout. The URL then gets no transaction until it has answered a probe, so that
+	// silentAt is that of the last timeout. The URL then gets no transaction until it has answered a probe, so that
 	// a signer which hangs does not swallow those that arrive while its group elects another.
-	silent atomic.Bool
+	silentAt atomic.Pointer[time.Time]
 	// unansweredSince is when the first call began that its caller gave up, since the URL last answered.
 	// So its silence is timed across callers that each wait for less than answerTimeout.
 	unansweredSince atomic.Pointer[time.Time]
@@ -72,10 +72,8 @@ type target struct {
 	warnedAt time.Time // guarded by the Forwarder's lock
 }
 
-func (t *target) wasCutOff() bool {
-	at := t.cutOffAt.Load()
-	return at != nil && time.Since(*at) < cutOffPeriod
-}
+// isRecent is false of nil.
+func isRecent(at *time.Time) bool { return at != nil && time.Since(*at) < cutOffPeriod }
 
 // abandon notes a call whose caller has gone, and returns since when the URL has given no answer.
 func (t *target) abandon(began time.Time) (since time.Time) {
@@ -151,12 +149,12 @@ func (f *Forwarder) redial() {
 // offer returns a URL's verdict, or a *failure.
 func (f *Forwarder) offer(ctx context.Context, t *target, call []byte) error {
 	f.dialer.Prepare(ctx, (&url.URL{Host: t.host}).Hostname())
-	if cutOff := t.wasCutOff(); cutOff || t.silent.Load() {
+	if cutOff := isRecent(t.cutOffAt.Load()); cutOff || isRecent(t.silentAt.Load()) {
 		status, err := f.probe(ctx, t.url)
 		if err != nil || (cutOff && isGatewayError(status)) {
 			return &failure{summary: "cannot be reached", cause: err}
 		}
-		t.silent.Store(false)
+		t.silentAt.Store(nil)
 		t.cutOffAt.Store(nil)
 	}
 	return f.post(ctx, t.url, call)
@@ -183,7 +181,7 @@ func (f *Forwarder) note(t *target, failed *failure) {
 	t.unansweredSince.Store(nil)
 	now := time.Now()
 	if errors.Is(failed.cause, context.DeadlineExceeded) {
-		t.silent.Store(true)
+		t.silentAt.Store(&now)
 	}
 	if isGatewayError(failed.status) {
 		t.cutOffAt.Store(&now)

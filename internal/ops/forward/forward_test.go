@@ -236,6 +236,22 @@ func TestALeaderThatHangsIsPassedOverThoughNoCallerWaitsForLong(t *testing.T) {
 	t.Errorf("the signer that hangs was sent %d transactions, and the other %d", a.calls.Load(), b.calls.Load())
 }
 
+func TestAURLThatHangsUpOnProbesIsUsedAgainSomeTimeAfterItsSilence(t *testing.T) {
+	s := newSigner(t, true)
+	f := forwarderTo(t, serve(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			panic(http.ErrAbortHandler)
+		}
+		inbox.Handler{Accept: s.accept}.ServeHTTP(w, r)
+	}))
+	url := f.targets[0]
+	f.note(url, &failure{cause: context.DeadlineExceeded})
+	expect(t, f, "too soon", api.ErrNotLive)
+	url.silentAt.Store(new(url.silentAt.Load().Add(-cutOffPeriod)))
+	expect(t, f, "later", nil)
+	s.expectTaken(t, "later")
+}
+
 func TestTransactionsAreForwardedThoughEachLookupTakesLongerThanACallMay(t *testing.T) {
 	testmark.Slow(t)
 	s := newSigner(t, true)

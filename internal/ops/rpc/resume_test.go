@@ -330,3 +330,21 @@ func TestANodeOnARivalOfASubscribersFinalBlockIsBehindUntilThatRivalIsFinal(t *t
 		finalize(r, trunk[2])
 	}
 }
+
+func TestAStaleNodeTakesNoSubscriberBackFromABlockThatItHasNeverSeen(t *testing.T) {
+	r := start(t, func(c *node.Config) { c.MaxHeadAge = 50 * time.Millisecond })
+	tr, genesis := newTree(r)
+	fork := tr.sign(genesis, 1, 1)[0]
+	own := give(r, append([]*signed{fork}, tr.sign(fork, 2, 1)...)...)
+	unseen := tr.sign(fork, 5, 10)[4]
+	r.await("a stale head", func(s api.Status) bool { return s.Stale })
+	for newest, want := range map[*signed]error{unseen: api.ErrNotLive, own: nil, fork: nil} {
+		stream, err := r.ResumeChanges(t.Context(), api.Filter{}, genesis.Header.Ref(), newest.hash(), fork.hash())
+		if !errors.Is(err, want) {
+			t.Errorf("after block %d: %v", newest.Header.Height, err)
+		}
+		if err == nil {
+			stream.Close()
+		}
+	}
+}
