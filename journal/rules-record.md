@@ -34,7 +34,7 @@ Each is the shortest trace that the search found. With all five changes no histo
 | 1 | A chain adds rules keys. A peer with the new file takes a record, and passes it to a node with the old file. Both hellos named the founding keys, so the node bans it for the record's signature | **A record never bans.** One that does not verify is dropped, and charged to the peer's rate |
 | 2 | A record changes only the finality key. A node of `28fb20fa` compares only the sequencers in a hello, so it bans whoever sends the new key's certificate | **`Hello.keys` covers the finality key** once that is not the founding one. Until then it is as today |
 | 3 | A node has a certificate, but not yet its block. A liar passes on a true record that changes the finality key, and withholds the new certificate. The node forgets the old one, and answers from a branch that it had ruled out | **A record that changes a node's finality key counts only together with a certificate of the new key.** The two travel, and are saved, as one |
-| 4 | After a revocation a node loses both copies of the record, or is started with the first genesis file. The stolen key is valid again, and the node answers from the thief's branch | **The head record names the number.** A node with a lower one drops no block and answers nothing until it has one as high, and says so. Only a file with other rules keys, and a record of theirs, begins the count again |
+| 4 | After a revocation a node loses both copies of the record, or is started with the first genesis file. The stolen key is valid again, and the node answers from the thief's branch | **The head record names the number.** A node with a lower one drops no block and answers nothing until it has one as high, and says so. A file with other rules keys began the count again, until [that undid a revocation](bugs/B5302-an-older-file-undid-a-revocation.md) |
 | 5 | A record is signed too late, the signers refuse it, and it is signed again under the same number. Anybody who has the first can publish it, and half the time it has the lower hash. It then voids the chain, with no better record to send | **A signed record is never given up, only outnumbered.** The signers remember the highest number that they were offered, and the refusal names the next |
 
 My first cure for the old file in hole 4 was a rule of its own, which refused such a start. The search showed that the rule for a lost record already covers it.

@@ -1,0 +1,23 @@
+# B5313. A machine that had been suspended answered as fresh after it woke
+
+**Fixed.** That lasted for up to `--max-head-age` of running time.
+
+## How it showed
+
+A model, as a reviewer, found it by reading (K4). A test on a simulated clock, whose wall reading jumps while its monotonic one stands, then showed it. No real machine was suspended.
+
+## Cause
+
+The ages of proofs and sightings went by Go's monotonic clock, which stands still during a suspend.
+
+## Fix
+
+`liveness.Sleep` compares the two clocks whenever an age is asked for, and adds any jump of the wall clock to the ages that span it. That needs no call that only Linux has, and also covers a virtual machine whose clock is set when it resumes.
+
+## Tests
+
+`stages.TestTimeAsleepCountsTowardsTheHeadsAge`, which failed before.
+
+## Cost
+
+A wall clock that is set forward counts as sleep. By more than `--max-head-age`, that makes answers stale until the next block; by more than `maxFinalAge`, until the next certificate.
