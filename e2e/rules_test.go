@@ -388,6 +388,7 @@ func TestALoneSignerAndANodeWithoutPeersTakeARecord(t *testing.T) {
 	t.Parallel()
 	k := &keyholders{signerGroup: &signerGroup{t: t, network: startDevnet(t, "--nodes", "1", "--interval", "100ms", "--block-bytes", "4000", "--finality-lag", "10")}}
 	k.tessel("keygen", k.key("second"))
+	awaitStatus(t, k.nodes[0], "a proof, without which it approves no record", func(s api.Status) bool { return s.State == api.Live && !s.Stale })
 	from := k.pause().Height + 20
 	file := k.record("--sequencer", fmt.Sprint(from, ":", k.key("second")))
 	k.tessel("rules", "submit", file, "--datadir", k.Nodes[0].Datadir)
