@@ -100,6 +100,8 @@ type limits struct {
 	// The sweep rewrites between so many bytes for each leaf that begins to wait. With fewer, a write would
 	// hash too many groups of its bucket. With more, it is cheaper to keep some pages on disk.
 	minSweepPerLeaf, maxSweepPerLeaf int64
+	// storeStepBytes of the tree leave memory in one pass, when the grant has fallen. That takes about a tenth of a second.
+	storeStepBytes int64
 	// tableLeaves fill a record of a table.
 	tableLeaves int
 	// manyHoles of a salvage are listed however close together they are; see holesPerPage.
@@ -110,5 +112,5 @@ var defaultLimits = limits{
 	groupEntries: 4, groupBytes: 2 << 10, bucketBytes: 10 << 10, extentBytes: 160 << 10, waitingLeaves: 384,
 	taskEdits: 96, crowdEdits: 1 << 13, taskBytes: 1 << 20, residentLevels: 2 * recordLevels,
 	minFileBytes: 8 << 20, minSweepBytes: 1 << 20, minCheckpointBytes: 64 << 20, minRedoBytes: 4 << 20, tableLeaves: 64,
-	minSweepPerLeaf: 1280, maxSweepPerLeaf: 4096, manyHoles: 1 << 16,
+	minSweepPerLeaf: 1280, maxSweepPerLeaf: 4096, manyHoles: 1 << 16, storeStepBytes: 8 << 20,
 }

@@ -73,6 +73,16 @@ func (b budget) treeBytes() int64 { return b.bytes() / 16 * 13 }
 // mostTreeBytes leave the sweep time to catch up, before any pages are stored.
 func (b budget) mostTreeBytes() int64 { return b.versionBytes() }
 
+// treeLimit is what a pass over a tree may leave in memory. One that passes it is cut to some slack below.
+// At the tip it follows a fallen grant in steps, since a block waits for the pass that stores the pages.
+func (b budget) treeLimit(before totals, atTip bool) (limit, slack int64) {
+	limit = b.mostTreeBytes()
+	if stepped := before.memoryBytes - b.storeStepBytes; atTip && b.bytes() < b.highest.Load() && stepped > limit {
+		return stepped, b.storeStepBytes / 8
+	}
+	return limit, limit / 50
+}
+
 // loadedBytes are above what the sweep aims at, or some pages that had once been stored would stay so.
 func (b budget) loadedBytes() int64 { return (b.treeBytes() + b.mostTreeBytes()) / 2 }
 

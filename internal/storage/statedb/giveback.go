@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"context"
+	"math"
 	"runtime/debug"
 	"time"
 )
@@ -32,11 +33,19 @@ func (w *writer) giveBack() error {
 	if swollen := w.branchEnded.Swap(false) && held > granted+granted/8; !swollen && !w.budget.hasFallenBelow(held) {
 		return nil
 	}
-	err := w.rehouse(func(head *version) (*version, error) {
+	fitted := func(head *version) (*version, error) {
 		p := w.newPass(head, head.Block.Height, nil)
 		p.keepSplits, p.keepRedo = true, true
 		return w.conclude(head, p, head.root, 0)
-	})
+	}
+	// Blocks have their turns between the steps. They also take steps themselves, so these end when one gains nothing.
+	for last := int64(math.MaxInt64); w.tip().memoryBytes < last && w.tip().memoryBytes > w.budget.mostTreeBytes()+w.limits.storeStepBytes; {
+		last = w.tip().memoryBytes
+		if err := w.locked(func(head *version, final uint64) error { return w.replaceHead(head, final, fitted) }); err != nil {
+			return err
+		}
+	}
+	err := w.rehouse(fitted)
 	if err != nil || w.heap.liveBytes.Load() > w.budget.bytes() {
 		return err
 	}
@@ -52,10 +61,8 @@ func (w *writer) giveBack() error {
 func (w *writer) rehouse(next change) error {
 	var finish func()
 	err := w.locked(func(head *version, final uint64) error {
-		v, err := next(head)
+		err := w.replaceHead(head, final, next)
 		if err == nil {
-			w.speculation = nil
-			w.publish(v, final, true)
 			w.heap.forgoSpare()
 			finish = w.heap.beginCollection(w.roots())
 		}
@@ -63,6 +70,16 @@ func (w *writer) rehouse(next change) error {
 	})
 	if finish != nil {
 		finish()
+	}
+	return err
+}
+
+// replaceHead is the part of that which holds the lock.
+func (w *writer) replaceHead(head *version, final uint64, next change) error {
+	v, err := next(head)
+	if err == nil {
+		w.speculation = nil
+		w.publish(v, final, true)
 	}
 	return err
 }

@@ -56,6 +56,51 @@ func TestAStateGivesItsMemoryBackWhenItsGrantFallsThoughNoBlockComes(t *testing.
 	must(t, errors.Join(again.Scrub(t.Context()), again.Close(), s.Close()))
 }
 
+// withAFallenGrant has a state that was granted two thirds of its tree, and does no upkeep by itself.
+func withAFallenGrant(t *testing.T, l limits, before func(*Store)) (s *Store, workload *refchain.Workload, granted int64) {
+	grant := int64(64 << 20)
+	o := tinyOptions(vfs.NewMem(), 1<<20)
+	o.Grant = func(Demand) int64 { return grant }
+	s, err := open(o, l)
+	must(t, err)
+	t.Cleanup(func() { must(t, s.Close()) })
+	workload = new(refchain.New(1, refchain.Reference))
+	s.Finalize(20)
+	produceSome(t, s, workload, 25, 2000)
+	before(s)
+	grant = s.Stats().MemoryBytes / 3 * 2
+	return s, workload, grant
+}
+
+func TestABlockStoresOnlyAStepOfWhatAFallenGrantTakesAway(t *testing.T) {
+	testmark.Slow(t)
+	l := tinyBuckets
+	l.storeStepBytes = 64 << 10
+	s, workload, granted := withAFallenGrant(t, l, func(*Store) {})
+	for range 3 {
+		held := s.Stats().MemoryBytes
+		produceSome(t, s, workload, 1, 10)
+		if stored := held - s.Stats().MemoryBytes; stored > 4*l.storeStepBytes {
+			t.Fatalf("one block waited for %d of %d bytes to be stored", stored, held)
+		}
+	}
+	if must(t, s.writer.giveBack()); s.Stats().HeapBytes > granted+granted/8 { // slabs go whole
+		t.Errorf("of %d bytes, the heap has %d", granted, s.Stats().HeapBytes)
+	}
+}
+
+func TestMemoryIsGivenBackWhileABranchIsOpen(t *testing.T) {
+	testmark.KnownBug(t, "B5412")
+	s, _, granted := withAFallenGrant(t, tinyBuckets, func(s *Store) {
+		b, err := s.Fork(s.Head().Height - 1)
+		must(t, err)
+		t.Cleanup(b.Discard)
+	})
+	if must(t, s.writer.giveBack()); s.Stats().HeapBytes > granted+granted/8 { // slabs go whole
+		t.Errorf("of %d bytes, the heap has %d", granted, s.Stats().HeapBytes)
+	}
+}
+
 func TestGivingMemoryBackAmidBlocksReorgsAndCheckpointsChangesNoRoot(t *testing.T) {
 	testmark.Slow(t)
 	source, err := open(tinyOptions(vfs.NewMem(), 64<<20), tinyBuckets)
