@@ -27,25 +27,26 @@ func (s *Store) findReturned(m manifest, unlisted []segment) (returned []segment
 	}
 	// Every kill leaves a batch beyond the listed length, of which the next start saved a copy. Most are too old to be worth a page of the index.
 	missed := func(r record) bool { return kept(r) && (r.height > p.Applied || p.Gaps.Has(r.height)) }
-	look := func(seg segment, from uint32, wanted func(record) bool) error {
-		found, err := s.holdsUnindexed(seg, from, wanted)
-		if found {
+	look := func(listed summary, from uint32, wanted func(record) bool) error {
+		found, err := s.holdsUnindexed(listed, from, wanted)
+		if seg := listed.Segment; found {
 			s.log.Info("a file has blocks that were lost, and is used again", "file", s.logs.join(seg.name()))
 			returned, err = append(returned, seg), s.logs.syncSegment(seg)
 		}
 		return err
 	}
 	for _, seg := range unlisted {
-		if err := look(seg, 0, kept); err != nil {
+		if err := look(summary{Segment: seg}, 0, kept); err != nil {
 			return nil, err
 		}
 	}
 	lost := pagesOf(p.Lost, maxLostPages)
 	for _, listed := range m.summaries() {
+		from := listed.Bytes
 		if slices.ContainsFunc(lost, func(number uint64) bool { return !listed.Pages.lacks(number) }) {
-			listed.Bytes = 0
+			from = 0
 		}
-		if err := look(listed.Segment, listed.Bytes, missed); err != nil {
+		if err := look(listed, from, missed); err != nil {
 			return nil, err
 		}
 	}
@@ -73,7 +74,8 @@ func pagesOf(heights Spans, most int) (numbers pageSet) {
 var errFound = errors.New("found")
 
 // holdsUnindexed reports whether a whole batch, from an offset on, has a sound part of a block that is wanted and is not in the index.
-func (s *Store) holdsUnindexed(seg segment, from uint32, wanted func(record) bool) (bool, error) {
+func (s *Store) holdsUnindexed(listed summary, from uint32, wanted func(record) bool) (bool, error) {
+	seg := listed.Segment
 	if size, err := s.logs.size(seg); err != nil || size <= from {
 		return false, err
 	}
@@ -86,7 +88,8 @@ func (s *Store) holdsUnindexed(seg segment, from uint32, wanted func(record) boo
 			return nil
 		}
 		slot, err := s.index.slot(r.height, r.id)
-		if err != nil || slot.places[r.kind].segment != 0 {
+		discarded := slot.id != r.id && r.place.end() <= listed.Bytes // a block that was damaged keeps its slot
+		if err != nil || discarded || slot.places[r.kind].segment != 0 {
 			return err
 		}
 		if _, err = s.logs.data(r); errors.Is(err, ErrDamaged) {

@@ -83,3 +83,14 @@ func TestAnotherStoresLogIsNeitherUsedNorDeleted(t *testing.T) {
 		t.Fatalf("the file gives %v, and its block has parts %b", err, held(t, s, foreign))
 	}
 }
+
+func TestADiscardedBlockAmongLostHeightsIsNotTakenForOneThatWasPutBack(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs)
+	puts, progress := fill(t, s, 40, 1, keepAll), Progress{}
+	progress.NoteLost(Spans{{10, 20}})
+	must(t, s.Commit(&Batch{Discards: []chain.Ref{puts[14].Header.Ref()}, Progress: &progress}), s.Close())
+	if log := wantAll(t, fs, puts, 1); log != "" {
+		t.Fatal(log)
+	}
+}
