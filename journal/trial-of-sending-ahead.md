@@ -43,7 +43,7 @@ The simulator gave 1.1 to 1.5 s for the first row on six seeds, so it does not s
 
 ## What is left
 
-- **One start hung, and the cause is not known.** In the run of 4.46 s, the first leader's node never came back from its power cut. It had 34 MB resident and nine descriptors, which puts it between opening its ports and locking its directory. No log was kept, and over 300 further restarts did not repeat it. Nor did 620 starts of `tessel node` after SIGKILL, and by reading nothing there waits but calls to the file system.
+- **One start hung, and the cause is not known.** In the run of 4.46 s, the first leader's node never came back from its power cut. It had 34 MB resident and nine descriptors, which puts it between opening its ports and locking its directory. No log was kept, and over 300 further restarts did not repeat it. Nor did 620 starts of `tessel node` after SIGKILL, and by reading nothing there waits but calls to the file system. [A later try](hung-start.md) had 1,700 power cuts.
 - **With no leader, a half-sent streamed block is fetched.** That member's absence left the group without a majority after two more faults. Nobody could sign the last block's segments again, and it took 3.4 to 4.5 s.
 - A frozen leader that wakes may sign one more block, and its segments leave. By reading, their later time makes the real publisher choose its roots again.
 - Not tried: a saturated node with dead stripes, real processes at the full peak with a group, and deep reorgs beyond the tests below.

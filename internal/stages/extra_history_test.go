@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // follow gives a node so many more blocks of about 2.5 KB, and makes them final as they come.
@@ -110,6 +111,35 @@ func TestExtraBlocksGiveWayToASecondStateOnlyIfThatMakesRoom(t *testing.T) {
 		return nearly
 	}
 	for range 30 { // the chain goes on, as only a node that saves something compacts its logs
+		tip = w.grow(tip, 1)
+		n.sync(from, tip, 3*time.Second)
+	}
+	n.wantHead(tip)
+}
+
+func TestExtraBlocksGiveWayToADownloadThatRunsOutOfRoom(t *testing.T) {
+	testmark.KnownBug(t, "B5416")
+	w := newWorld()
+	first := w.grow(w.genesis, 4)
+	n := start(t, w, stages.Config{History: 10, ExtraHistory: true, MemoryBytes: 32 << 10})
+	n.pour(first.after(0))
+	n.restartWith(first.ref())
+	n.size = 2 << 20
+	tip := w.grow(n.follow(first, 100), 40)
+	before, _ := n.store.Stats()
+	n.firstBlock = tip.Header.Height - 5
+	from := source(t, w, tip)
+	n.certify(tip)
+	if n.hear(tip, time.Minute); n.HasState() {
+		t.Fatal("it has not begun to skip")
+	}
+	n.free = func() int64 { // there is room once a quarter of the blocks are gone
+		if now, _ := n.store.Stats(); now.LogBytes < before.LogBytes*3/4 {
+			return 1 << 40
+		}
+		return 0
+	}
+	for range 30 {
 		tip = w.grow(tip, 1)
 		n.sync(from, tip, 3*time.Second)
 	}

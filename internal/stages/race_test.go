@@ -565,6 +565,26 @@ func TestAnEarlyDownloadGoesOnAfterARestartAndFetchesNothingAgain(t *testing.T) 
 	n.wantOneState()
 }
 
+func TestAfterARestartNoSavedPartIsAskedForThoughAPeerClaimsTheBlock(t *testing.T) {
+	t.Parallel()
+	n, from, tip := away(t, 100)
+	n.size = largeStateBytes
+	fetchingEarly(n, from)
+	had, _ := n.state.Aside()
+	n.cutPower()
+	for range 60 {
+		n.hear(tip, time.Second)
+		_, missing := n.MissingState()
+		for _, asked := range missing {
+			if !slices.ContainsFunc(had.Missing, func(p proof.Prefix) bool { return p.Covers(asked) }) {
+				t.Fatalf("it lacks %v, and asks for %v", had.Missing, missing)
+			}
+		}
+	}
+	n.supply(from, tip, time.Minute)
+	n.wantState(tip)
+}
+
 func TestAPowerCutAnywhereAsADownloadIsBegunAgainLosesNothing(t *testing.T) {
 	testmark.Slow(t)
 	t.Parallel()

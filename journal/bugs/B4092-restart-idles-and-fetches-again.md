@@ -13,7 +13,7 @@ The early download was begun only where there was no other, and every sample ask
 
 ## Fix
 
-It adds to a download that the skip would resume, and asks only for what that lacks. If some peer claims the block, the node still idles, and its sample may repeat saved parts.
+It adds to a download that the skip would resume, and asks only for what that lacks. If some peer claims the block, the node still idles. Its sample then repeated saved parts, until [B5417](B5417-sample-repeats-saved-parts.md).
 
 ## Test
 

@@ -87,7 +87,8 @@ func (r *Recovery) Step() {
 // KeepsReserve implements stage.Pruner. A state that is being replaced leaves the blocks their room, and gives way before they lack it.
 func (r *Recovery) KeepsReserve() bool {
 	_, replacing := r.State.Kept()
-	return r.Head.HasState() && !replacing
+	_, downloading := r.State.Aside()
+	return r.Head.HasState() && !replacing && !downloading
 }
 
 // ReplayFloor implements stage.Pruner.

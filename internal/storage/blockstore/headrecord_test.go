@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 var recordPaths = RecordPaths("data/blocks")
@@ -55,6 +56,21 @@ func wantRecorded(t *testing.T, s *Store, height uint64, damaged bool) {
 	if p := s.Progress(); p.HighWater.Unknown || p.HighWater.Head.Height < height || p.Certificate.Block.Height < height || s.FoundDamage() != damaged {
 		t.Fatalf("after block %d it has %+v; damage found: %t", height, p.HighWater, s.FoundDamage())
 	}
+}
+
+// Both copies are written at once, so one power cut can garble a sector of each.
+func TestSectorsThatAPowerCutGarblesAsTheyAreWrittenLeaveTheMarkKnown(t *testing.T) {
+	testmark.KnownBug(t, "B5418")
+	disk := vfs.NewCrashableMem()
+	s := open(t, disk)
+	commitHead(t, s, 1)
+	written := s.copies.files[0].next
+	commitHead(t, s, 2)
+	disk = disk.CrashClone(vfs.CrashCloneCfg{})
+	for _, path := range recordPaths {
+		clear(bytesOf(t, disk, path)[written:][:sectorBytes/2])
+	}
+	wantRecorded(t, open(t, disk), 1, true)
 }
 
 func TestAfterAnyPowerCutEitherCopyAloneHasTheLastCommit(t *testing.T) {
