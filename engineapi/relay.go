@@ -42,7 +42,9 @@ func (p *Proxy) relay(ctx context.Context, batch ...call) (r *replies, _ error) 
 	}
 	for tries := 0; err == nil && r == nil; tries++ {
 		var w *witness
-		if w, err = p.currentWitness(ctx); err == nil {
+		if w, err = p.currentWitness(ctx); err == nil && tries > 0 && w.hasFaultyIndex && slices.ContainsFunc(batch, call.searchesLogs) {
+			return nil, errCatchingUp // the client has restarted with an index
+		} else if err == nil {
 			if r, err = p.post(ctx, append([]call{w.poll}, batch...), new(json.RawMessage)); err != nil {
 				p.filters.end(batch...)
 			}
@@ -50,8 +52,6 @@ func (p *Proxy) relay(ctx context.Context, batch ...call) (r *replies, _ error) 
 		if refusal, ok := errors.AsType[*ethereumError](err); ok && refusal.Code != api.ErrInvalidRequest.Code { // which is for a batch that is too long
 			if p.witness.CompareAndSwap(w, nil); tries > 0 {
 				return nil, p.complain(err)
-			} else if slices.ContainsFunc(batch, call.searchesLogs) { // the new process may have an index
-				return nil, errCatchingUp
 			}
 			err = nil
 		}

@@ -8,6 +8,8 @@ import (
 	"math/big"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -158,6 +160,35 @@ func TestABidThatPaysGetsInThoughCheaperOnesHaveTakenAllThatTheyCan(t *testing.T
 	}
 	if err := r.send(0, 1e9, 0); err != nil {
 		t.Fatal("a tip of 1 gwei got", err)
+	}
+}
+
+func TestFreeTransactionsGetNoMoreRoomByComingAtOnce(t *testing.T) {
+	r, release := newKeptRig(t), make(chan struct{})
+	r.toPool.send = func(calls []poolCall) ([]error, error) {
+		<-release
+		return r.putInPool(calls)
+	}
+	var raws [][]byte
+	for range 60 {
+		key, _ := crypto.GenerateKey()
+		raw, _ := types.MustSignNewTx(key, types.HomesteadSigner{}, &types.LegacyTx{Nonce: 1, GasPrice: big.NewInt(10), Data: make([]byte, 1<<20)}).MarshalBinary()
+		raws = append(raws, raw)
+	}
+	var sending sync.WaitGroup
+	var refused atomic.Int64
+	for _, raw := range raws {
+		sending.Go(func() {
+			if r.Accept(r.Context(), raw) != nil {
+				refused.Add(1)
+			}
+		})
+	}
+	await(t, "those beyond half of the room to be refused", func() bool { return refused.Load() == 28 })
+	close(release)
+	sending.Wait()
+	if err := r.send(0, 1e9, 0); err != nil {
+		t.Error("a tip of 1 gwei got", err)
 	}
 }
 

@@ -1,7 +1,6 @@
 package engineapi
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -261,18 +260,20 @@ func sendersOf(some []transaction) []common.Address {
 
 // callEach calls a method for each of some keys, which is its first parameter.
 func callEach[Result any, Key comparable](ctx context.Context, e Engine, method string, keys []Key, more ...any) (map[Key]Result, error) {
-	const batchCalls = 64 // geth's reply has 25 MB at most, which so many transactions do not reach
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	results := map[Key]Result{}
-	for some := range slices.Chunk(keys, batchCalls) {
+	for some := range slices.Chunk(keys, maxBatchCount) {
 		batch, answers := make([]rpc.BatchElem, len(some)), make([]Result, len(some))
 		for i, key := range some {
 			batch[i] = rpc.BatchElem{Method: method, Args: append([]any{key}, more...), Result: &answers[i]}
 		}
 		err := e.rpc.BatchCallContext(ctx, batch)
 		for i, key := range some {
-			results[key], err = answers[i], cmp.Or(err, batch[i].Error)
+			if err == nil && batch[i].Error != nil { // as when the batch's reply would be too large
+				err = e.rpc.CallContext(ctx, &answers[i], method, batch[i].Args...)
+			}
+			results[key] = answers[i]
 		}
 		if err != nil {
 			return nil, fmt.Errorf("calling the execution client's %s: %w", method, err)

@@ -3,7 +3,6 @@ package engineapi
 import (
 	"context"
 	"math/big"
-	"slices"
 
 	"github.com/tessel-network/tessel/api"
 )
@@ -13,42 +12,59 @@ const (
 	freeShare, senderShare = 1.0 / 2, 1.0 / 8
 	// Beyond freeShare the lowest tip begins at 1 wei, and doubles so often until the room is full. So nobody can afford to fill it.
 	tipDoublings = 64
-	// smallBytes is the size up to which a replacement needs no room.
-	smallBytes = 1 << 10
 )
 
 var errPoolFull = api.ErrNotLive.With("the pool is full; send the transaction again later, in the order of its nonce, or with a higher tip")
 
-// checkRoom fails unless a transaction can be kept. Room that is scarce goes only to one that the next blocks can take,
-// and that they will prefer. That includes its sender's earlier ones, or a high bid could wait behind a low one for nothing.
-func (q *Requeue) checkRoom(ctx context.Context, t transaction) error {
-	byAll, bySender := q.kept.used(t.sender)
-	if old := q.kept.at(t.slot); old != nil && len(t.raw) <= max(len(old.raw), smallBytes) {
-		return nil
-	} else if byAll < freeShare && bySender < senderShare {
-		return nil
-	} else if byAll >= 1 {
-		return errPoolFull
+// takeRoom holds room for a transaction until it is kept or refused, so that many at once get no more than they would in turn.
+// Room that is scarce goes only to one that the next blocks can take, and that they will prefer.
+func (q *Requeue) takeRoom(ctx context.Context, t transaction) (release func(), _ error) {
+	release, ok := q.kept.reserve(t, func(byAll, bySender float64) bool { return byAll < freeShare && bySender < senderShare })
+	if ok {
+		return release, nil
 	}
+	tip, err := q.tipOfRun(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	release, ok = q.kept.reserve(t, func(byAll, _ float64) bool {
+		return byAll < freeShare || (byAll < 1 && tip.BitLen() > int((byAll-freeShare)/(1-freeShare)*tipDoublings))
+	})
+	if !ok {
+		return nil, errPoolFull
+	}
+	return release, nil
+}
+
+// tipOfRun is the lowest that a transaction or any of its sender's earlier ones pays, since a high bid could wait behind a low one for nothing.
+// It fails if the next blocks cannot take them all.
+func (q *Requeue) tipOfRun(ctx context.Context, t transaction) (*big.Int, error) {
 	next, err := q.client.nonceOf(ctx, t.sender)
 	if err != nil {
-		return errPoolFull
+		return nil, errPoolFull
 	} else if t.nonce < next {
-		return nil // the client refuses it
+		return nil, errSpent(t, next)
 	}
 	baseFee, err := q.client.baseFee(ctx)
-	if err != nil {
-		return errPoolFull
+	if err != nil || t.GasFeeCapIntCmp(baseFee) < 0 {
+		return nil, errPoolFull
 	}
-	tip := new(big.Int)
-	if byAll >= freeShare {
-		tip.Lsh(big.NewInt(1), uint((byAll-freeShare)/(1-freeShare)*tipDoublings))
+	earlier := int(min(t.nonce-next, 2*roomKiB))
+	run := q.kept.runFrom(slot{t.sender, next}, baseFee, earlier)
+	if len(run) < earlier {
+		return nil, errPoolFull
 	}
-	price, earlier := new(big.Int).Add(baseFee, tip), int(min(t.nonce-next, maxKeptCount))
-	run := q.kept.runFrom(slot{t.sender, next}, price, earlier)
-	tipsLess := func(e *keptEntry) bool { return e.GasTipCapIntCmp(tip) < 0 }
-	if t.GasFeeCapIntCmp(price) < 0 || t.GasTipCapIntCmp(tip) < 0 || len(run) < earlier || slices.ContainsFunc(run, tipsLess) {
-		return errPoolFull
+	tip, feeCap := t.GasTipCap(), t.GasFeeCap()
+	for _, e := range run {
+		if e.GasTipCapIntCmp(tip) < 0 {
+			tip = e.GasTipCap()
+		}
+		if e.GasFeeCapIntCmp(feeCap) < 0 {
+			feeCap = e.GasFeeCap()
+		}
 	}
-	return nil
+	if feeCap.Sub(feeCap, baseFee).Cmp(tip) < 0 {
+		return feeCap, nil
+	}
+	return tip, nil
 }

@@ -22,7 +22,7 @@ const (
 	sourcePeriod = 20 * time.Millisecond
 	// idleLimit is how long a member leads with no block to sign. It cannot tell an idle sequencer from a source that has lost that.
 	idleLimit = 15 * time.Second
-	// sourceLag is how long a member's source may lack a block that the group has signed.
+	// sourceLag is how long a member's source may trail the group by more than readyLag.
 	sourceLag = 10 * time.Second
 )
 
@@ -61,7 +61,7 @@ func (s *Signer) watchSource(ctx context.Context) {
 		asking, cancel := context.WithTimeout(ctx, promptTimeout)
 		var latest hexutil.Uint64
 		err := source.call(asking, &latest, "eth_blockNumber")
-		if cancel(); err == nil && len(heights) > int(sourceLag/checkPeriod) && uint64(latest) < s.numberAt(slices.Min(heights)) {
+		if cancel(); err == nil && len(heights) > int(sourceLag/checkPeriod) && uint64(latest)+readyLag < s.numberAt(slices.Min(heights)) {
 			err = fmt.Errorf("its source is at Ethereum block %d, and the group has signed %d", latest, s.numberAt(height))
 		} else if isRefusal(err) { // as by a rate limit, so it is up
 			continue

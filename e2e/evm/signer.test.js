@@ -178,6 +178,16 @@ describe('a group', () => {
 
 describe("a group that signs another sequencer's blocks", () => {
   onDevnet()
+  let source
+
+  async function signUpTo (number) {
+    const root = keccak256('0x')
+    while (await head(source) < number) {
+      const timestamp = toHex(Math.ceil(Date.now() / 1000) + await head(source))
+      await call(source, 'testing_commitBlockV1', { timestamp, prevRandao: root, suggestedFeeRecipient: faucet.address, withdrawals: [], parentBeaconBlockRoot: root }, [], null)
+    }
+    await until(async () => await hashAt(number) === await hashAt(number, source))
+  }
 
   it("carries on when the leader's source has stopped following", async () => {
     await until(async () => await head() >= 3)
@@ -188,17 +198,13 @@ describe("a group that signs another sequencer's blocks", () => {
       net.start('signer' + site, [...command.toSpliced(command.indexOf('--jwt-secret'), 8), '--from', net.processes['geth' + site].rpc])
     }
     await net.recovered()
-    const source = net.processes['geth' + (await net.leader() % 3 + 1)].rpc // the others get no more blocks
-    const root = keccak256('0x')
-    while (await head(source) < signed + 3) {
-      const timestamp = toHex(Math.ceil(Date.now() / 1000) + await head(source))
-      await call(source, 'testing_commitBlockV1', { timestamp, prevRandao: root, suggestedFeeRecipient: faucet.address, withdrawals: [], parentBeaconBlockRoot: root }, [], null)
-    }
-    await until(async () => await hashAt(signed + 3) === await hashAt(signed + 3, source))
+    source = net.processes['geth' + (await net.leader() % 3 + 1)].rpc // the others get no more blocks
+    await signUpTo(signed + 3)
   })
 
   it('names a standby whose source has fallen behind, or is down', async () => {
     const problem = async () => (await failureOf(['tessel', 'group', 'status', '--dir', at('signers/signer1/group')])).stdout
+    await signUpTo(await head(source) + 3)
     await until(async () => /its source is at/.test(await problem()))
     const standby = await net.leader() % 3 + 1
     await net.kill('geth' + standby)

@@ -17,7 +17,7 @@ Any JSON-RPC error counted as "no such block". An empty list of withdrawals was 
 ## Fix
 
 Other errors now fail the step. The search for the source's fork bisects, so a rate limit lets it end. Only a block that begins with the OP Stack's deposit may have another hash in place of its withdrawals'. Empty items are refused.
-`Accept` gives `-32006` when geth gives no verdict. The Engine API is called directly. Both scripts pass.
+`Accept` gives `-32006` when geth gives no verdict. The Engine API is called directly. The script of `t-evm/02` passes. In that of `t-evm/04` the signers now refuse the block; with those of `695a081f`, the watcher does.
 
 ## Test
 
