@@ -123,6 +123,11 @@ func (a *alone) getReady(ctx context.Context) (err error) {
 	if err == nil {
 		err = a.catchUp(ctx, tip, status)
 	}
+	if errors.Is(err, journal.ErrUnknown) { // the journal takes no more
+		a.fail(err)
+	} else if a.cfg.StayOpen {
+		a.checkStateAfter(err)
+	}
 	if err = cmp.Or(a.failed, err); err != nil {
 		return err
 	}

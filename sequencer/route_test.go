@@ -15,6 +15,7 @@ import (
 	"github.com/tessel-network/tessel/api"
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/sequencer"
 )
 
 // rebuiltNode began at the block that it reports as finalized, and has no header between that and block 0.
@@ -165,5 +166,25 @@ func TestASignerWhoseStateCouldNotBeSavedSaysThatItMustBeOpenedAgain(t *testing.
 		}
 		_ = r.Close() // which repeats the error
 		r.wantToCarryOnFrom(last)
+	})
+}
+
+func TestALoneSignerThatStaysOpenSaysWhenItsJournalHasFailed(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, m, _, _ *fakeMember) {
+		full := true
+		m.cfg.StayOpen = true
+		m.cfg.FS = errorfs.Wrap(m.cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if full && strings.HasPrefix(op.Path, "journal") && op.Kind == errorfs.OpCreate {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		m.goAlone()
+		if err := m.Lead(g.Context()); !errors.Is(err, sequencer.ErrMustReopen) || !errors.Is(err, syscall.ENOSPC) {
+			g.Fatal("Lead returned", err)
+		}
+		full = false
+		m.reopen()
+		m.seal(1)
 	})
 }
