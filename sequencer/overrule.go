@@ -114,7 +114,7 @@ func (c commands) giveUp(ctx context.Context, now journal.State, invalid *chain.
 	if invalid == now.Disowned {
 		parent, err = now.Base, c.checkUnpublished(ctx, invalid)
 	} else {
-		err = c.checkRefusedByAll(invalid.Ref())
+		err = c.checkRefusedByMost(invalid.Ref())
 	}
 	if err == nil && parent == nil {
 		parent, err = c.nodeHeader(ctx, invalid.ParentRef())
@@ -125,14 +125,20 @@ func (c commands) giveUp(ctx context.Context, now journal.State, invalid *chain.
 	return c.leave(invalid, parent)
 }
 
-// checkRefusedByAll fails unless the other members' nodes have been handed a block, and none has taken it. Any one node may have the wrong rule.
-func (s *Sequencer) checkRefusedByAll(block chain.Ref) error {
+// checkRefusedByMost fails unless the nodes of a majority refuse a block, and no member's has taken it. Any one node may have the wrong rule.
+func (s *Sequencer) checkRefusedByMost(block chain.Ref) error {
 	if err := s.checkNotTaken(block); err != nil {
 		return err
 	}
-	others, _ := s.log.Others()
-	if slices.ContainsFunc(others, func(o journal.Standing) bool { return o.Fit && o.Handed != chain.Ref{} }) {
-		return errors.New("another member has yet to say whether its node takes it; try again")
+	others, majority := s.log.Others()
+	refusals := 1 + countOf(others, func(o journal.Standing) bool {
+		if o.Refused == nil { // an older member says only that its node answers, and has not taken the journal
+			return o.Neighbours != nil && o.Handed == chain.Ref{} && !o.Fit
+		}
+		return *o.Refused == block
+	})
+	if refusals < majority {
+		return fmt.Errorf("only %d of the members' nodes are known to refuse it, and that takes %d; try again once the others run", refusals, majority)
 	}
 	return nil
 }

@@ -12,8 +12,18 @@ import (
 	"github.com/tessel-network/tessel/sequencer"
 )
 
+func (n *treeNode) refuses(block chain.Ref) (refused bool) {
+	n.set(func() { refused = n.invalid == block })
+	return refused
+}
+
 // tryToOverrule gives the command at a member that has just been elected.
 func (g *fakeGroup) tryToOverrule(m *fakeMember, block *chain.Header) error {
+	for _, other := range g.members { // a standby tells the others of its node only within Lead
+		if g.elect(m); other != m && other.node.refuses(block.Ref()) {
+			other.leads()
+		}
+	}
 	g.elect(m)
 	m.leads()
 	g.elect(m)
@@ -274,6 +284,8 @@ func TestNoBlockIsGivenUpOnTheWordOfOneMembersNode(t *testing.T) {
 			g.Error("its status says:", a.obstacle())
 		}
 		g.wantError(g.tryToOverrule(a, valid), "another member's node has taken")
+		b.reopen() // and it has yet to say anything of its node
+		g.wantError(g.tryToOverrule(a, valid), "only 1 of the members' nodes")
 		g.elect(b)
 		if next := b.seal(1); next.Height != valid.Height+2 {
 			g.Error("it has built on block", next.ParentRef())

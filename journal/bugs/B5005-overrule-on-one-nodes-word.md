@@ -1,6 +1,6 @@
 # B5005. `overrule` gave up valid blocks on the word of one node, and was advised for the group's own block
 
-**Fixed.** It gives up a block only if no member's node has taken it, and only a leader advises a command for a block that the journal lacks.
+**Fixed.** It gives up a block only if a majority of the members' nodes refuse it and none has taken it, and only a leader advises a command for a block that the journal lacks.
 
 ## How it showed
 
@@ -13,7 +13,8 @@ The command asked only the leader's node. And a standby's node can have a block 
 
 ## Fix
 
-Each member already tells the others which tip its node has taken. The command is refused while one has taken the block, or has yet to try it, and the status then says to compare the nodes' rules.
+Each member tells the others which tip its node has taken, and now also which block it refuses. While one has taken the block, the status says to compare the nodes' rules.
+The first fix only asked that no other member object. Members that had just restarted, and had yet to say anything, then let the command pass.
 A member that does not lead says that the block may be the group's, and names no command. A leader that is cut off still names one until it finds that it has lost the lead, and can commit none.
 
 ## Tests
@@ -22,4 +23,4 @@ A member that does not lead says that the block may be the group's, and names no
 
 ## Cost
 
-If the one node that takes the block is the wrong one, put it right or stop its member before the command.
+If the one node that takes the block is the wrong one, put it right or stop its member before the command. A majority of the members' nodes must run.
