@@ -108,18 +108,15 @@ func (a *alone) getReady(ctx context.Context) (err error) {
 		}
 		return err
 	}
-	err = a.persist(ctx, ErrNodeBehind, takeOver)
-	if stop, ok := errors.AsType[*Conflict](err); ok && stop.Block.Hash != (chain.Hash{}) {
-		switch stop.Block.Hash {
-		case a.cfg.Overrule:
-			err = a.Overrule(ctx, stop.Block.Hash)
-		case a.cfg.Adopt:
-			err = a.Adopt(ctx, stop.Block)
+	err = a.persist(ctx, ErrNodeBehind, func() error {
+		err := takeOver()
+		if err != nil {
+			if err = a.obeySettings(ctx, err); err == nil {
+				err = takeOver()
+			}
 		}
-		if err == nil {
-			err = a.persist(ctx, ErrNodeBehind, takeOver)
-		}
-	}
+		return err
+	})
 	if err == nil {
 		err = a.catchUp(ctx, tip, status)
 	}
@@ -134,6 +131,19 @@ func (a *alone) getReady(ctx context.Context) (err error) {
 	a.beginReign(0)
 	if err = a.checkTip(tip); err != nil { // a command has come meanwhile
 		a.reign.Store(nil)
+	}
+	return err
+}
+
+// obeySettings gives the command that the settings have for the block of a Conflict. It returns any other error as it is.
+func (a *alone) obeySettings(ctx context.Context, err error) error {
+	if stop, ok := errors.AsType[*Conflict](err); ok && stop.Block.Hash != (chain.Hash{}) {
+		switch stop.Block.Hash {
+		case a.cfg.Overrule:
+			return a.Overrule(ctx, stop.Block.Hash)
+		case a.cfg.Adopt:
+			return a.Adopt(ctx, stop.Block)
+		}
 	}
 	return err
 }

@@ -44,7 +44,7 @@ class Ledger:
 
     def __init__(self, net):
         self.net, self.encoded, self.cut_short = net, {}, []
-        self.confirmed = net.signer.genesis
+        self.confirmed = self.adopted = net.signer.genesis
 
     def note(self, encoded, parent, writes):
         raw = unhex(encoded)[:246]
@@ -82,6 +82,7 @@ class Signer:
         self.net, self.ledger, self.program, self.isolated = net, ledger, program, isolated
         self.node, self.disk, self.user = Node(net, name + "-node", **flags).start(), net.disk(f"{net.dir}/{name}"), None
         self.make, self.head, self.journal = mixed(12, 300, 0.02), None, self.disk.path + "/journal"
+        self.unwinding = self.unwound = None  # the target of an Unwind that has had no reply, and of one that no confirmed block has followed
 
     def open(self, seconds=60, **settings):
         """Returns the error, if Open still fails by then."""
@@ -98,7 +99,13 @@ class Signer:
             time.sleep(0.2)
         self.head = self.ledger.find(r["head"], self.node)
         counts["opened"] += 1
-        expect(not self.ledger.confirmed.beats(self.head), "P64 P68 carries on below a confirmed block", self.head, self.ledger.confirmed)
+        if self.head is self.unwinding:
+            self.unwound = self.head
+        if self.unwound:
+            expect(self.head is self.unwound or self.head.beats(self.ledger.confirmed), "P91 a restart has taken back an Unwind", self.head, self.unwound)
+        else:
+            expect(not self.ledger.confirmed.beats(self.head), "P64 P68 carries on below a confirmed block", self.head, self.ledger.confirmed)
+        self.unwinding = None
 
     def open_adopting(self, block: model.Block) -> str | None:
         """Is open for a signer whose journal lacks a block. It must first stop, and name that."""
@@ -121,6 +128,7 @@ class Signer:
             self.ledger.cut_short += enumerate(drafts, self.head.height + 1)
         elif self.head.beats(self.ledger.confirmed):
             self.ledger.confirmed = self.net.tip = self.head
+            self.unwound = None
         return r
 
     def work(self):
@@ -128,10 +136,13 @@ class Signer:
         net, draw = self.net, random.random()
         if draw < 0.1:
             return self.user.ask("seal", drafts=[spelt([self.make(), self.make()])], abandon=True)
-        if draw < 0.17 and (to := self.head.ancestor(max(net.final.height, self.head.height - random.randint(1, 8)))) in self.ledger.encoded:
+        if draw < 0.17 and (to := self.head.ancestor(max(net.final.height, self.ledger.adopted.height, self.head.height - random.randint(1, 8)))) in self.ledger.encoded:
+            self.unwinding = to
             if r := self.user.ask("unwind", header=self.ledger.encoded[to]):
                 counts["unwound"] += 1
-                self.head = to if "error" not in r else self.head
+                self.unwinding = None
+                if "error" not in r:
+                    self.head = self.unwound = to
             return r
         if draw < 0.35 and self.head is net.tip and at(net.source, net.tip, 2):
             net.finalize(max(0, net.tip.height - random.choice([0, 3, 10])))
@@ -144,10 +155,12 @@ def signer_state(net, args):
     """Package sequencer keeps its state on disk, streams, abandons and unwinds, amid kills and power cuts. Its node is pruned, or with --size 2 a standby takes turns with it (P64, P67, P68)."""
     program, ledger, alone = built(net, "user"), Ledger(net), args.size != 2
     signers = [Signer(net, ledger, program, "a", True, history=1)] if alone else [Signer(net, ledger, program, name, False, history="all") for name in "ab"]
-    deadline = time.time() + args.seconds
+    deadline, signer = time.time() + args.seconds, None
     while time.time() < deadline and not violations:
-        signer = random.choice(signers)
-        if not expect(not (error := signer.open()), "P68 the sequencer cannot be opened", error, signer.node.brief()):
+        last, signer, settings = signer, random.choice(signers), {}
+        if last not in (None, signer):  # the operator hands the chain over
+            ledger.adopted, settings = last.head, {"adopt": hexed(last.head.hash)}
+        if not expect(not (error := signer.open(**settings)), "P68 the sequencer cannot be opened", error, signer.node.brief()):
             return
         how, user = random.choice(["closed", "killed", "killed", "power cut", "node killed", "both killed"]), signer.user
         counts[how] += 1
@@ -183,6 +196,8 @@ def signer_state(net, args):
             shutil.rmtree(signer.disk.path + "/state")
         if not alone:  # What it has signed and not handed over would be a standby's rival, which is for the operator to settle.
             expect(not (error := signer.open()), "P68 the sequencer cannot be opened", error, signer.node.brief())
+            if signer.unwound and not error:  # which only a block makes public
+                expect("error" not in signer.sign(), "P68 the sequencer does not seal after an Unwind")
             signer.user.kill()
             net.source.until(30, lambda s: s["best"]["weight"] >= signer.head.weight)
     if not violations and expect(not (error := signer.open()), "P68 the sequencer cannot be opened", error):
