@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tessel-network/tessel/api"
@@ -19,6 +20,7 @@ func (n *treeNode) refuses(block chain.Ref) (refused bool) {
 
 // tryToOverrule gives the command at a member that has just been elected.
 func (g *fakeGroup) tryToOverrule(m *fakeMember, block *chain.Header) error {
+	synctest.Wait()                   // or an unused lead may be passed on just after the election
 	for _, other := range g.members { // a standby tells the others of its node only within Lead
 		if g.elect(m); other != m && other.node.refuses(block.Ref()) {
 			other.leads()
