@@ -345,3 +345,28 @@ func TestAStateThatCannotUndoAVoidHeadDoesNotWaitForItToBeFinal(t *testing.T) {
 	n.pass(5 * time.Second)
 	n.wantState(tip.at(55))
 }
+
+// The second record comes at each step of the first one's aftermath, in which the stages are made again twice.
+func TestASecondRecordIsTakenWhileAFormerKeysRivalIsBeingForgotten(t *testing.T) {
+	for steps := range 12 {
+		n, tip := joiner(t)
+		n.damaged = true
+		halfJoined(t, n, n.world.grow(tip.at(30), 30, everyTwoSeconds))
+		n.takeRules(heirCertifies(tip.at(90)))
+		var headers []*chain.Header
+		for _, b := range tip.at(90).after(60) {
+			headers = append(headers, b.Header)
+		}
+		n.OfferHeaders(headers...)
+		for range steps {
+			n.step()
+		}
+		taken := false
+		n.TakeRules(n.nextRules(finalHeight(90)), func() {}, func() { taken = true })
+		n.pass(time.Second)
+		n.supply(source(t, n.world, tip), tip, 10*time.Second)
+		if n.wantState(tip); !taken || !n.HasTaken(n.config.Genesis.Record().ID()) {
+			t.Fatalf("after %d steps it has not taken the second record", steps)
+		}
+	}
+}
