@@ -12,11 +12,11 @@ A model, as a tester, saw that 32 zeros pass as a rules key, and inferred the re
 
 ## Fix
 
-No signature of a header, a certificate or a record counts under one. `tessel genesis`, `tessel rules new` and `vet.Record` refuse a new one. A file that lists one still opens, with a warning, since the founding keys of a chain cannot change.
+No signature of a header, a certificate or a record counts under one, at a node or in either verifier. `tessel genesis`, `tessel rules new` and `vet.Record` refuse a new one. A file that lists one still opens, with a warning, since the founding keys of a chain cannot change.
 
 ## Tests
 
-`chain.TestNobodyCanSignForAKeyOfSmallOrderThoughAGenesisThatListsOneOpens`, and cases of `TestARecordIsMadeAndSignedWithNoNode` and `node.TestANodeRefusesTheMistakesThatTheSignersDo`.
+`chain.TestNobodyCanSignForAKeyOfSmallOrderThoughAGenesisThatListsOneOpens`, and cases of `TestARecordIsMadeAndSignedWithNoNode` and `node.TestANodeRefusesTheMistakesThatTheSignersDo`. The browser's verifier has a test of its own.
 
 ## Cost
 

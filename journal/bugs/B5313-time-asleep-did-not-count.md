@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A model, as a reviewer, found it by reading (K4). A test on a simulated clock, whose wall reading jumps while its monotonic one stands, then showed it. No real machine was suspended.
+A model, as a reviewer, found it by reading (K4). A test on a simulated clock, whose wall reading jumps while its monotonic one stands, then showed it. A model, as a tester, showed it on a real process whose monotonic clock it held still, and that script now passes. No real machine was suspended.
 
 ## Cause
 

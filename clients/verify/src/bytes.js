@@ -30,9 +30,18 @@ export function concat (...parts) {
 
 export const sha256 = async (...parts) => new Uint8Array(await crypto.subtle.digest('SHA-256', concat(...parts)))
 
-export const importKey = bytes => crypto.subtle.importKey('raw', bytes, 'Ed25519', false, ['verify'])
+// The Ed25519 points whose order divides 8, without their sign bit. Some runtimes let anybody sign for them.
+const SMALL_ORDER = [
+  '00'.repeat(32), '01' + '00'.repeat(31), ...['ec', 'ed', 'ee'].map(low => low + 'ff'.repeat(30) + '7f'),
+  '26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05', 'c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a'
+]
 
-export const isSignedBy = (key, message, signature) => crypto.subtle.verify('Ed25519', key, signature, message)
+/** @type {(bytes: Uint8Array) => Promise<CryptoKey | null>} Null stands for a key under which no signature is good. */
+export const importKey = async bytes => SMALL_ORDER.includes(toHex(bytes.map((byte, i) => i === 31 ? byte & 0x7f : byte)).slice(2))
+  ? null
+  : crypto.subtle.importKey('raw', bytes, 'Ed25519', false, ['verify'])
+
+export const isSignedBy = async (key, message, signature) => key !== null && crypto.subtle.verify('Ed25519', key, signature, message)
 
 export class Reader {
   constructor (bytes) { this.rest = bytes }

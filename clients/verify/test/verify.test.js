@@ -5,7 +5,7 @@ import { readFileSync, writeFileSync } from 'node:fs'
 import { dirname, join } from 'node:path'
 import test from 'node:test'
 import { call, startDevnet, until } from '../../js/test/devnet.js'
-import { ascii, concat, fromHex, uint } from '../src/bytes.js'
+import { ascii, concat, fromHex, importKey, isSignedBy, uint } from '../src/bytes.js'
 import { createVerifier } from '../src/index.js'
 import { checkProof } from '../src/proof.js'
 import { install, serve, visit } from './site.js'
@@ -239,4 +239,9 @@ test('the installed package, in Chromium', async t => {
     assert.equal((await read({ maxAgeMs: undefined, lies: replay(latest) })).error, 'TooOldError')
     assert.deepEqual((await read({ maxAgeMs: undefined, block: 'finalized' })).values, ['0xaa'])
   })
+})
+
+test('nobody can sign for a key of small order', async () => {
+  const neutral = fromHex('0x01' + '00'.repeat(31))
+  assert.equal(await isSignedBy(await importKey(neutral), ascii('anything'), concat(neutral, new Uint8Array(32))), false)
 })
