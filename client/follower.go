@@ -16,6 +16,7 @@ import (
 // Rewind is an event that a Follower makes itself, when it resumes on a node that is
 // on another branch. The reader must take back every block above the event's Height.
 // No node can supply the old values then, so the event has no Changes.
+// A stale node that has never seen the reader's newest block is passed over instead.
 const Rewind api.ChangeType = "rewind"
 
 const (
@@ -144,10 +145,26 @@ func (f *Follower) next(ctx context.Context, silence time.Duration, dense int) (
 			return event, err
 		}
 		// A node that is behind sends blocks again that another has sent.
-		if event.Type != api.Apply || f.find(event.Hash) < 0 {
-			return f.follow(event)
+		if event.Type == api.Apply && f.find(event.Hash) >= 0 {
+			continue
 		}
+		if newest := f.Applied[len(f.Applied)-1]; event.Parent != newest.Hash && event.Hash != newest.Hash && f.hasMissed(ctx, silence, newest) {
+			return event, fmt.Errorf("the node is stale, and on a branch without block %s, which it has never seen", newest)
+		}
+		return f.follow(event)
 	}
+}
+
+// hasMissed reports whether the present node is stale and does not know a block. Its own branch has then probably lost.
+func (f *Follower) hasMissed(ctx context.Context, silence time.Duration, block chain.Ref) bool {
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	node := f.Nodes[(f.turn-1)%len(f.Nodes)]
+	if status, err := node.Status(ctx); err != nil || !status.Stale {
+		return false
+	}
+	_, err := node.Header(ctx, api.AtHash(block.Hash))
+	return err != nil
 }
 
 func (f *Follower) receive(ctx context.Context, silence time.Duration, dense int) (api.ChangeEvent, error) {

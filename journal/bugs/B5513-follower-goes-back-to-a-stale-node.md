@@ -1,6 +1,6 @@
 # B5513. A `Follower` left the true chain for a stale node's dead branch
 
-**Fixed.** A stale node takes no subscriber back from a block that it has never seen.
+**Fixed.** A `Follower` passes over a stale node that has never seen its newest block.
 
 ## How it showed
 
@@ -12,12 +12,13 @@ A node resumed after the first listed block on its own chain, however old that c
 
 ## Fix
 
-It gives `-32001`, so a `Follower` tries the next node. Weights in events were the other option, but a `Follower` is given only hashes and heights at its start.
+Before it rewinds, a `Follower` asks for the node's status, and for that block.
+The first fix had the node refuse. The storms' judge caught that it broke P33, by which a subscriber resumes on any node. Weights in events were the other option, but a `Follower` is given only hashes and heights at its start.
 
 ## Test
 
-`rpc.TestAStaleNodeTakesNoSubscriberBackFromABlockThatItHasNeverSeen` was seen to fail without the fix.
+`rpc.TestAFollowerDoesNotGoBackToAStaleNodesBranch` was seen to fail without the fix.
 
 ## Cost
 
-On a chain that has stopped, a subscriber whose last block has lost, and which its node does not hold, waits until blocks come again. A node that is cut off but not yet stale still resumes it.
+On a chain that has stopped, a `Follower` whose last block has lost, and which its node does not hold, waits until blocks come again. It still goes back to a node that is cut off but not yet stale. Behind a balancer that keeps stale nodes in turn, the status may be another node's.

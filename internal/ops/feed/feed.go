@@ -24,7 +24,6 @@ import (
 type Chain interface {
 	Status() stages.Status
 	Header(stages.Selector) (*chain.Header, error)
-	IsStale() bool
 	FirstDiff() uint64
 	Search(hashes []chain.Hash, lowest uint64) iter.Seq2[[]chain.Ref, error]
 	Parent(*chain.Header) (*chain.Header, error)

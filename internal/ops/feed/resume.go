@@ -35,8 +35,6 @@ func (f *Feed) resumePoint(ctx context.Context, final chain.Ref, after []chain.H
 	switch {
 	case err != nil:
 		return nil, err
-	case len(after) > 0 && at != nil && at.Height < status.Head.Height && f.chain.IsStale() && !f.knows(after[0]): // the subscriber would go back to a branch that may have lost
-		return nil, api.ErrNotLive.With("this node is stale, and has never seen the subscriber's newest block; ask another")
 	case held && at != nil && at.Height >= final.Height:
 		return at, nil
 	case status.Mode != stages.Live: // the blocks may yet come
@@ -92,12 +90,6 @@ func (f *Feed) firstCanonical(ctx context.Context, blocks []chain.Hash, lowest u
 		}
 	}
 	return first, nil
-}
-
-// knows reports whether the node has a block's header, on any branch.
-func (f *Feed) knows(block chain.Hash) bool {
-	_, err := f.chain.Header(stages.Selector{Hash: &block})
-	return err == nil
 }
 
 // holds reports whether a subscriber's final block is on the head's chain. One that is

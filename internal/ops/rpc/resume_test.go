@@ -331,20 +331,18 @@ func TestANodeOnARivalOfASubscribersFinalBlockIsBehindUntilThatRivalIsFinal(t *t
 	}
 }
 
-func TestAStaleNodeTakesNoSubscriberBackFromABlockThatItHasNeverSeen(t *testing.T) {
+func TestAFollowerDoesNotGoBackToAStaleNodesBranch(t *testing.T) {
 	r := start(t, func(c *node.Config) { c.MaxHeadAge = 50 * time.Millisecond })
 	tr, genesis := newTree(r)
 	fork := tr.sign(genesis, 1, 1)[0]
-	own := give(r, append([]*signed{fork}, tr.sign(fork, 2, 1)...)...)
-	unseen := tr.sign(fork, 5, 10)[4]
+	give(r, append([]*signed{fork}, tr.sign(fork, 2, 1)...)...)
+	winner := tr.sign(fork, 2, 10)
 	r.await("a stale head", func(s api.Status) bool { return s.Stale })
-	for newest, want := range map[*signed]error{unseen: api.ErrNotLive, own: nil, fork: nil} {
-		stream, err := r.ResumeChanges(t.Context(), api.Filter{}, genesis.Header.Ref(), newest.hash(), fork.hash())
-		if !errors.Is(err, want) {
-			t.Errorf("after block %d: %v", newest.Header.Height, err)
-		}
-		if err == nil {
-			stream.Close()
-		}
+	follower := &client.Follower{Nodes: []*client.Client{r.Client}, Applied: []chain.Ref{fork.Header.Ref(), winner[0].Header.Ref()}, Silence: time.Minute}
+	defer follower.Close()
+	catchUp := sync.OnceFunc(func() { give(r, winner...) })
+	follower.Retrying = func(error) { catchUp() }
+	if event, err := follower.Next(t.Context()); err != nil || event.Hash != winner[1].hash() {
+		t.Errorf("it got %+v, %v", event, err)
 	}
 }
