@@ -153,7 +153,7 @@ func (m *member) obstacle() error {
 		stopped = errors.Join(m.conflict(), stopped)
 	}
 	return cmp.Or(m.checkStep(), m.lease.check(), stopped, m.publisher.failure(), m.contact.check(time.Time{}),
-		m.keyTrial.check(), m.refusals.check(m.journal.State().TipEntry))
+		m.keyTrial.check(), m.refusals.check(m.journal.State().TipEntries))
 }
 
 // passUnusedLead keeps the chain from waiting for a member that is elected while it is far

@@ -17,14 +17,14 @@ A sibling came of reading the fix: a member whose journal stays below finality c
 ## Fix
 
 - `Import` writes up to 64 entries under other names, syncs them together, and only then renames them. A start finishes or deletes an interrupted batch, so a power cut leaves no gap.
-- An export pins nothing. If finality overtakes it, the leader begins another at once, from its oldest entry.
+- An export pins nothing. If finality overtakes it, it goes on with the entries that are left. The first fix began a new transfer instead, and finality could overtake each new connection in its slow start.
 - A member that lacks room forgets final blocks, whatever its state and its engine do. It also forgets the entries that another member has forgotten, which replaces the special case for disowned blocks.
 - Both copies of `Decisions` are written at once, which takes two fsyncs and not three.
 
 ## Tests
 
 `TestAnImportTakesFarLessThanAnFsyncForEachEntry`, `TestAMemberThatCannotFollowStillForgetsFinalBlocks` and `TestAMemberWhoseJournalStaysBelowFinalityForgetsWhatTheOthersHave` were seen to fail without their fixes.
-`TestAnExportHoldsUpNoForgettingAndTheNextResumes` replaces the test that a finished export pins nothing. `TestAPowerCutAmidAnImportLeavesNoGap` holds the batches.
+`TestAnExportHoldsUpNoForgettingAndGoesOnWithWhatIsLeft` replaces the test that a finished export pins nothing. `TestAPowerCutAmidAnImportLeavesNoGap` holds the batches.
 Each of the tester's three scripts passed, in one run. The leader's journal had at most 212 entries, where it had grown past 700.
 
 ## Cost

@@ -13,7 +13,7 @@ The two files have fixed names, so old ones stood beside later blocks. The log b
 ## Fix
 
 `Decisions` are taken whenever they are later than the journal's, wherever the journal ends. Each way by which a member comes level brings them: a replayed entry, every export, and the snapshot in its own `log/state`.
-A member leads only once it is level. A snapshot's `Decisions` are not taken beyond the journal's end, where they would hide that blocks are lost too.
+A member leads only once it is level.
 
 Refusing such a directory was the other option. But a journal's gaps are also those of an import, so it cannot always tell, and a repair needs no operator.
 
@@ -23,5 +23,5 @@ Refusing such a directory was the other option. But a journal's gaps are also th
 
 ## Cost
 
-`log/state` has one more field, which `695a081f` ignores. A leader of that release does not send earlier `Decisions`, so the repair is sure only once the leader is upgraded.
+`log/state` has two more fields, which `695a081f` ignores. A leader of that release does not send earlier `Decisions`, so the repair is sure only once the leader is upgraded.
 A lone signer has no log. As before, its promises hold only while its journal is current.

@@ -5,7 +5,8 @@
 ## How it showed
 
 A model, as a tester, found `again/09` on real processes. A standby lost the file of an unfinal block, and was handed the lead. Nothing was certified, and the watcher was told to adopt the block or revoke the key.
-By reading, a lost last file before `Decisions` also left a member with the right count of entries and an old tip.
+A lost last file before `Decisions` also left a member with the right count of entries and an old tip. The first fix only compared that too.
+Another model, as a tester, then showed that such a member built on a branch that had been unwound, before it could pass the lead on.
 
 ## Cause
 
@@ -14,11 +15,12 @@ A journal takes any gap for one that an import has left below finality.
 ## Fix
 
 See [`holdings`](../../sequencer/group/holdings.go). The member goes on voting, and is fit again once the block is settled or final.
-Stopping it was rejected: two members with one lost file each would stop the chain, and a member whose nodes are all behind cannot be sure that a gap is above finality.
+A lost tip needs no comparison. The log gives that entry again, as it does [`Decisions`](B5502-old-decisions.md). If the log has forgotten it, the snapshot shows the loss, and the member does not start.
+For any other file, stopping was rejected: two members with one lost file each would stop the chain, and a member whose nodes are all behind cannot be sure that a gap is above finality.
 
 ## Tests
 
-`TestAMemberThatHasLostAFileIsNamedAndLeavesTheLeadToOthers` loses the oldest, a middle and the last file. It was seen to fail without the fix. The tester's script passes.
+`TestAMemberThatHasLostAFileIsNamedAndLeavesTheLeadToOthers` loses the oldest and a middle file, and `TestAMemberThatHasLostTheFileOfAnUnwindNeverLeadsFromTheOldTip` the last. Both were seen to fail without their fixes. The testers' scripts pass.
 
 ## Cost
 

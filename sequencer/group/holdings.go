@@ -11,7 +11,7 @@ import (
 // holdings find a file that this member's journal has lost. By itself a journal cannot tell that from a gap below
 // finality, or from another signer's block. But all members have had the same entries, so it is enough to compare.
 //
-// Such a member would sign on an old tip, or take the group's own block for a thief's. So it leaves the lead to the
+// Such a member would take the group's own block for a thief's. So it leaves the lead to the
 // others, until finality has passed the block. It still votes, since its log is sound.
 type holdings struct {
 	mu      sync.Mutex
@@ -22,22 +22,21 @@ type holdings struct {
 
 // span is the unbroken run of blocks that a journal holds at the end of its chain.
 type span struct {
-	End      journal.Position
-	Base     chain.Ref // the highest block that it does not hold
-	LastFile uint64    // the number of the entry that gives it its tip
+	Entries uint64    // of the journal
+	Base    chain.Ref // the highest block that it does not hold
 }
 
 // measure comes before a survey, so that the answers are no older.
 func (h *holdings) measure(j *journal.Journal) {
 	now, own := j.State(), span{}
 	if now.Base != nil {
-		own.End, own.LastFile = now.End, now.TipEntry
+		own.Entries = now.End.Count
 		own.Base, _ = j.Path(chain.Ref{}, now.Base.Ref())
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if own.Base != h.own.Base {
-		h.since = own.End.Count
+		h.since = own.Entries
 	}
 	h.own = own
 }
@@ -49,11 +48,7 @@ func (h *holdings) compare(heard answers, settled chain.Ref) {
 	h.missing = nil
 	sure := max(settled.Height, heard.finalized().Height)
 	for _, theirs := range heard {
-		switch s := theirs.Span; {
-		case h.own == span{} || !theirs.caughtUp():
-		case s.End == h.own.End && s.LastFile > h.own.LastFile:
-			h.missing = fmt.Errorf("its journal has lost the file of entry %d, which %s has", s.LastFile, theirs.Address)
-		case s.End.Count >= h.since && s.Base.Height < h.own.Base.Height && h.own.Base.Height > sure:
+		if s := theirs.Span; theirs.caughtUp() && s.Entries >= h.since && s.Entries > 0 && max(s.Base.Height, sure) < h.own.Base.Height {
 			h.missing = fmt.Errorf("its journal has lost the file of block %d, which %s has", h.own.Base.Height, theirs.Address)
 		}
 	}

@@ -76,7 +76,7 @@ func TestOneMembersDiskTakesNoSettledBlockBack(t *testing.T) {
 
 func TestAMemberThatHasLostAFileIsNamedAndLeavesTheLeadToOthers(t *testing.T) {
 	testmark.Slow(t)
-	for name, lost := range map[string]int{"the oldest that is not settled": 1, "one in the middle": 3, "the last": 5} {
+	for name, lost := range map[string]int{"the oldest that is not settled": 1, "one in the middle": 3} {
 		t.Run(name, func(t *testing.T) {
 			c := runningCluster(t, 3)
 			m := c.machines[0]
@@ -102,6 +102,43 @@ func TestAMemberThatHasLostAFileIsNamedAndLeavesTheLeadToOthers(t *testing.T) {
 			c.commit(1)
 			c.commitSettled(c.confirmed[len(c.confirmed)-1].Ref())
 			c.awaitHealthy(m)
+		})
+	}
+}
+
+// Decisions follow the move, so the journal's count does not show the loss.
+func TestAMemberThatHasLostTheFileOfAnUnwindNeverLeadsFromTheOldTip(t *testing.T) {
+	testmark.Slow(t)
+	for _, settles := range []int{1, keptEntries} { // so that the move is after the snapshot, or before it
+		t.Run(fmt.Sprint(settles), func(t *testing.T) {
+			c := runningCluster(t, 3)
+			m, to := c.machines[0], c.confirmed[1]
+			c.eventually("it unwinds", func() bool {
+				leader, _ := c.roles()
+				return <-leader.group().Append(journal.Entry{After: leader.group().Journal().State().End, MoveTo: to}) == nil
+			})
+			for range settles {
+				c.commitSettled(c.confirmed[0].Ref())
+			}
+			c.settle()
+			c.eventually("a snapshot is saved if one is due", func() bool {
+				snapshot, _, _ := m.group().store.Open(stateName)
+				return settles == 1 || snapshot.Index > keptEntries/2
+			})
+			moved := m.group().Journal().State().TipEntries - 1
+			c.kill(m)
+			c.check(m.cfg.FS.Remove(fmt.Sprintf("member/journal/%020d-%d.moved", moved, to.Height)))
+			g, err := Open(m.cfg)
+			if err != nil {
+				c.refused(err, "has lost the file of entry")
+				return
+			}
+			g.ShowObstacle(func() error { return nil })
+			m.running.Store(g)
+			c.eventually("it leads", func() bool { return g.Handover(t.Context(), m.Address) == nil && m.leads() })
+			if tip := g.Journal().State().Tip; tip.Ref() != to.Ref() {
+				t.Error("it would build on block", tip.Ref())
+			}
 		})
 	}
 }

@@ -2,7 +2,6 @@ package journal_test
 
 import (
 	"errors"
-	"io"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -36,21 +35,15 @@ func (r *rig) reopenWith(before func(errorfs.Op)) {
 	r.check(err)
 }
 
-func TestAnExportHoldsUpNoForgettingAndTheNextResumes(t *testing.T) {
+func TestAnExportHoldsUpNoForgettingAndGoesOnWithWhatIsLeft(t *testing.T) {
 	r, other := newRig(t), newRig(t)
 	blocks := r.grow(10)
 	export, _ := r.Export(0)
-	_, err := export.Read(make([]byte, 1))
-	r.check(err)
 	if r.Forget(5); r.Header(blocks[5].Ref()) != nil {
 		t.Fatal("it keeps block 5")
 	}
-	if _, err := io.Copy(io.Discard, export); !errors.Is(err, journal.ErrForgotten) {
-		t.Error("the export ended with", err)
-	}
-	export, _ = r.Export(1)
-	if r.check(other.Import(export)); other.State().End != r.State().End {
-		t.Error("the copy ends at", other.State().End)
+	if err := other.Import(export); !errors.Is(err, journal.ErrForgotten) || other.State().End != r.State().End || other.Header(blocks[6].Ref()) == nil {
+		t.Errorf("the copy ends at entry %d: %v", other.State().End.Count, err)
 	}
 }
 

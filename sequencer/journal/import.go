@@ -67,19 +67,23 @@ func readBatch(r io.Reader) (batch []Entry, _ error) {
 	return batch, nil
 }
 
+// Restore durably takes an entry that the group has committed, unless the journal has that or a later one of its kind: with a tip, or with
+// Decisions. Its count may have passed the entry by the other kind, if a file was lost or a backup was copied over it.
+func (j *Journal) Restore(e Entry) error { return j.importBatch([]Entry{e}) }
+
 func (j *Journal) importBatch(batch []Entry) error {
 	last := batch[len(batch)-1]
 	if err := j.importFiles(batch); err != nil || last.Decisions == nil {
 		return err
 	}
-	return j.RestoreDecisions(last)
+	return j.restoreDecisions(last)
 }
 
 // importFiles gives no file its name until all are durable, since a power cut may keep any of the new names. See finishImport.
 func (j *Journal) importFiles(batch []Entry) error {
 	j.writing.Lock()
 	defer j.writing.Unlock()
-	end := j.State().End.Count
+	end := j.State().TipEntries
 	batch = slices.DeleteFunc(batch, func(e Entry) bool { return e.Decisions != nil || e.After.Count < end })
 	if err := j.awaitName(); err != nil || len(batch) == 0 {
 		return err
