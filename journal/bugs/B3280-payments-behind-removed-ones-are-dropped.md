@@ -17,7 +17,7 @@ Removed transactions wait outside the pool. So the pool saw a gap before each ne
 ## Tests
 
 `TestNoHashIsGivenForWhatThePoolWouldDropBehindItsSendersRemovedTransactions` had 65 of 101 in blocks without the fix.
-A first fix let senders go once the leader's pool had their saved ones. `TestNoHashIsGivenForWhatTheStandbysWouldDropBehindThePoolOfAReorg` then had 565 of 601 after a failover.
+A first fix let senders go once the leader's pool had their saved ones. `TestWhatIsAcceptedBehindThePoolOfAReorgOutlivesItsLeader` then had 565 of 601 after a failover.
 
 ## Cost
 

@@ -17,10 +17,12 @@ geth's pool alone chose a block's transactions, by rules and settings that the s
 
 ## Fix
 
-The pool only proposes a block. The signer takes out blob transactions and what has been dropped or replaced, and adds what it keeps that is overdue. So both flags now only save time. If bytes are scarce, it chooses by the tip for each byte.
+The pool only proposes a block. The signer takes out blob transactions and what has been dropped or replaced, and adds what it keeps that is overdue. So a low tip gets its block, and a cancellation holds, with geth's defaults. If bytes are scarce, it chooses by the tip for each byte.
 One sender gets an eighth of the room for what no block can take. From half of the room on, the lowest tip doubles 64 times. A replacement needs no room.
 
 The script of `evm/02` passes: blocks now take those transactions, and they pay.
+
+One use of `--txpool.nolocals` remains, and no call shows whether geth has it. Without it geth offers a *dropped* transaction again each minute, and the signers remember that drop only in memory, for 3 hours. The guide has the flag, and says so.
 
 ## Test
 
