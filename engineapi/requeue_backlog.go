@@ -9,7 +9,8 @@ import (
 
 // backlog is the transactions of removed blocks that may still need a block.
 type backlog struct {
-	from removedBlocks // what it was made of, without the records
+	from     removedBlocks // what it was made of, without the records
+	replaced []transaction // the versions of earlier branches
 
 	mu      sync.Mutex
 	order   []transaction // with one for each slot
@@ -31,7 +32,11 @@ func newBacklog(saved removedBlocks) *backlog {
 			continue
 		}
 		for _, raw := range block.Transactions {
-			if t, err := decodeTransaction(raw); err == nil && b.bySlot[t.slot].raw == nil && !isDropped(block.ID.Hash, t.slot) {
+			if t, err := decodeTransaction(raw); err != nil || isDropped(block.ID.Hash, t.slot) {
+				continue
+			} else if first, ok := b.bySlot[t.slot]; ok && first.Hash() != t.Hash() {
+				b.replaced = append(b.replaced, t)
+			} else if !ok {
 				b.bySlot[t.slot], b.order = t, append(b.order, t)
 			}
 		}
@@ -64,6 +69,13 @@ func (b *backlog) has(such func(transaction) bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return slices.ContainsFunc(b.order, such)
+}
+
+// inEveryVersion gives some of the transactions.
+func (b *backlog) inEveryVersion(such func(transaction) bool) []transaction {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(slices.Concat(b.order, b.replaced), func(t transaction) bool { return !such(t) })
 }
 
 func (b *backlog) remove(gone func(transaction) bool) {

@@ -134,7 +134,7 @@ func (q *Requeue) keepPools(waiting *backlog) {
 	for _, pool := range pools {
 		for _, raw := range pool.Transactions {
 			if t, err := q.decodeUnlessKept(raw); err == nil && !isDropped(pool.ID.Hash, t.slot) {
-				q.kept.add(&keptEntry{transaction: t, since: time.Now()}, false)
+				q.kept.add(&keptEntry{transaction: t, since: time.Now()}, found)
 			}
 		}
 	}

@@ -34,7 +34,17 @@ func (d *drops) covers(t transaction) bool {
 // drop makes drops final, wherever those transactions are: among the kept ones, in the pool, and in the saved blocks.
 // The first step fails for a leader that has been replaced, whose client may be behind.
 func (q *Requeue) drop(ctx context.Context, term uint64, waiting *backlog, d drops) error {
-	if err := q.dropKept(q.kept.nextStamp(term), d.first); err != nil {
+	at := q.kept.nextStamp(term)
+	var hashes [][]byte
+	for _, t := range waiting.inEveryVersion(d.covers) {
+		hashes = append(hashes, at.encodeDropOf(t.Hash()))
+	}
+	for _, e := range q.kept.entries() {
+		if !e.isDrop() && d.covers(e.transaction) {
+			hashes = append(hashes, at.encodeDropOf(e.Hash()))
+		}
+	}
+	if err := q.dropKept(at, d.first); err != nil {
 		return err
 	} else if err := q.emptyPool(ctx); err != nil {
 		return err
@@ -46,7 +56,7 @@ func (q *Requeue) drop(ctx context.Context, term uint64, waiting *backlog, d dro
 	for _, t := range d.first {
 		items = append(items, t.slot.encode())
 	}
-	if err := q.add(waiting.from.newRecord(ofDrops, items), waiting); err != nil {
+	if err := q.add(append(waiting.from.newRecord(ofDrops, items), waiting.from.newRecord(ofDropped, hashes)...), waiting); err != nil {
 		return err
 	}
 	q.unshared.Store(true)

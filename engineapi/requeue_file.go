@@ -41,6 +41,9 @@ const (
 	ofDrops
 	// ofDone says that nothing in those blocks waits any more. It is kept for good, since a member may bring them back at any time.
 	ofDone
+	// ofDropped lists no blocks, but the hash of each dropped transaction with the drop's stamp. It is kept
+	// for good too, since a client whose disk is old takes them back into its pool whenever it leaves their branch.
+	ofDropped
 )
 
 // removedID orders removed blocks. Each reorg has a higher Branch than those before it.
@@ -98,6 +101,26 @@ func (b removedBlock) listed() (blocks []common.Hash, slots []slot) {
 		}
 	}
 	return blocks, slots
+}
+
+func (s stamp) encodeDropOf(hash common.Hash) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(hash.Bytes(), s.Term), s.Number)
+}
+
+// droppedHashes gives the stamp of each transaction's last drop.
+func (saved removedBlocks) droppedHashes() map[common.Hash]stamp {
+	const n = common.HashLength
+	dropped := map[common.Hash]stamp{}
+	for _, b := range saved {
+		for _, item := range b.Transactions {
+			if b.ID.Source != ofDropped || len(item) != n+16 {
+				break
+			} else if at := (stamp{binary.BigEndian.Uint64(item[n:]), binary.BigEndian.Uint64(item[n+8:])}); at.compare(dropped[common.Hash(item)]) > 0 {
+				dropped[common.Hash(item)] = at
+			}
+		}
+	}
+	return dropped
 }
 
 func (saved removedBlocks) done() map[common.Hash]bool {

@@ -20,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/tessel-network/tessel/api"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // forgetfulPool answers for every transaction, and holds none. Its base fee is 10.
@@ -139,6 +140,7 @@ func (r *keptRig) fill(from uint64, fee int64) (accepted uint64) {
 }
 
 func TestTransactionsThatNoBlockCanTakeLeaveRoomForTheOthers(t *testing.T) {
+	testmark.Slow(t)
 	r := newKeptRig(t)
 	for _, want := range []uint64{8, 8, 8, 8, 0} {
 		if gapped := r.fill(1000, 1e9); gapped != want {
@@ -153,6 +155,7 @@ func TestTransactionsThatNoBlockCanTakeLeaveRoomForTheOthers(t *testing.T) {
 }
 
 func TestABidThatPaysGetsInThoughCheaperOnesHaveTakenAllThatTheyCan(t *testing.T) {
+	testmark.Slow(t)
 	r := newKeptRig(t)
 	for _, fee := range []int64{10, 11, 1000, 1e6} {
 		for r.fill(0, fee) > 0 {
@@ -164,6 +167,7 @@ func TestABidThatPaysGetsInThoughCheaperOnesHaveTakenAllThatTheyCan(t *testing.T
 }
 
 func TestFreeTransactionsGetNoMoreRoomByComingAtOnce(t *testing.T) {
+	testmark.Slow(t)
 	r, release := newKeptRig(t), make(chan struct{})
 	r.toPool.send = func(calls []poolCall) ([]error, error) {
 		<-release
@@ -193,6 +197,7 @@ func TestFreeTransactionsGetNoMoreRoomByComingAtOnce(t *testing.T) {
 }
 
 func TestAReplacementNeedsNoRoomButMustOutbidWhatIsKept(t *testing.T) {
+	testmark.Slow(t)
 	r := newKeptRig(t)
 	sender := r.key
 	r.accept(7)
@@ -210,6 +215,21 @@ func TestAClientThatGivesNoVerdictRejectsNoTransaction(t *testing.T) {
 	r.pool.refusal = ethereumError{Code: clientTimedOut, Message: "request timed out"}
 	if err := r.send(0, 10, 0); !errors.Is(err, api.ErrOutcomeUnknown) {
 		t.Error(err)
+	}
+}
+
+func TestBlocksThatAnEarlierReleaseHasKeptBesideTheirRecordAreDone(t *testing.T) {
+	r := newKeptRig(t)
+	r.accept(0)
+	saved := removedBlocks{{ID: removedID{Hash: common.Hash{1}}, KeptUntil: 1024, Transactions: r.kept.raws()}}
+	for _, isDone := range []bool{false, true} {
+		if isDone {
+			saved = saved.with(saved.newRecord(ofDone, [][]byte{saved[0].ID.Hash[:]}))
+		}
+		check(t, removedFile{Blocks: saved}.write(r.cfg.File))
+		if q, err := OpenRequeue(r.cfg); err != nil || q.backlog().isEmpty() != isDone {
+			t.Errorf("with %d entries it is wrong about what waits: %v", len(saved), err)
+		}
 	}
 }
 

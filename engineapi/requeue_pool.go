@@ -38,7 +38,7 @@ func (q *Requeue) putInPool(calls []poolCall) ([]error, error) {
 	for i, call := range calls {
 		if err == nil && verdicts[i] == nil {
 			call.entry.stamp, call.entry.since = q.kept.nextStamp(call.Term), time.Now()
-			q.kept.add(call.entry, true)
+			q.kept.add(call.entry, accepted)
 		}
 	}
 	return verdicts, err
@@ -115,7 +115,7 @@ func (q *Requeue) adoptPoolOnce(ctx context.Context) error {
 // keepFound keeps a transaction of which it is not known when it was accepted.
 func (q *Requeue) keepFound(raw []byte) {
 	if t, err := q.decodeUnlessKept(raw); err == nil {
-		q.kept.add(&keptEntry{transaction: t, since: time.Now()}, false)
+		q.kept.add(&keptEntry{transaction: t, since: time.Now()}, found)
 	}
 }
 
@@ -245,7 +245,7 @@ func (q *Requeue) dropKept(at stamp, some []transaction) error {
 		return err
 	}
 	for _, drop := range drops {
-		q.kept.add(drop, false)
+		q.kept.add(drop, copiedIn)
 	}
 	return nil
 }

@@ -170,10 +170,9 @@ func TestADroppedSendersLaterPaymentIsNotMadeThoughThePoolHasItBack(t *testing.T
 		_, small := loseMoney(b)
 		b.advance(2)
 		b.expectNonce(funded, 0)
+		b.backend.TxPool().Add(types.Transactions{small}, true) // as geth does without --txpool.nolocals, or when a power cut has it leave that branch again
 		if restarts {
 			b.restart()
-		} else {
-			b.backend.TxPool().Add(types.Transactions{small}, true) // as geth does without --txpool.nolocals
 		}
 		next := pay(funded, 0, payee, 2, 1)
 		b.accept(next)

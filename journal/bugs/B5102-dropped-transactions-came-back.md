@@ -19,12 +19,16 @@ A drop changed only the leader's memory. geth puts removed transactions back int
 A drop goes to three places: to what a majority keeps, to the pool, which is emptied, and as a record into a majority's `removed` files. Each block that the pool proposes is checked against what is kept, and built again without what has been dropped.
 Once nothing of a saved block waits, a record says so, and replaces it. [The design](../kept-is-the-record.md) says why records have the form of blocks.
 
-All three scripts pass.
+The first fix forgot a drop at a restart, once its blocks were done. Another model, as a tester, then brought the payment back by a power cut that left geth on the old branch (`v-evm/02`), by a member of `695a081f` (`v-evm/03`), and by a geth without `--txpool.nolocals` (`v-evm/04`).
+So the file also keeps the hash of each dropped transaction for good. Only a later acceptance lets that one in again. A start also leaves out the blocks that an old member has kept beside their record.
+
+All six scripts pass.
 
 ## Test
 
 In `examples/ethereum`: `TestADroppedSendersLaterPaymentIsNotMadeThoughThePoolHasItBack`, `TestADropOutlivesItsLeaderThoughTheNextHasMissedIt`, `TestBlocksThatAreDoneLeaveTheFileAndNoMemberBringsThemBack` and `TestRemovedTransactionsAreOfferedHoweverFarFinalityHasPassedThem`.
+In `engineapi`: `TestBlocksThatAnEarlierReleaseHasKeptBesideTheirRecordAreDone`.
 
 ## Cost
 
-A block with drops takes two more round trips and a round of fsyncs. The file keeps 32 bytes for good of each removed block that had transactions. While a member of `695a081f` leads, it ignores the records.
+A block with drops takes two more round trips and a round of fsyncs. The file keeps 32 bytes for good of each removed block that had transactions, and 48 of each dropped transaction. If such a one is sent again, it does not outlast a restart of a lone signer. While a member of `695a081f` leads, it ignores the records.

@@ -9,6 +9,7 @@ A model, as a tester, found `evm/02` and the blob transaction on real processes.
 - `evm/02`: 516 transactions of one account bid exactly the base fee. No block took them, they cost nothing, and every other was refused.
 - K14: eight large transactions filled each block's bytes with a third of its gas target, so the base fee never rose against them.
 - K15: with geth's default `--miner.gasprice`, a low tip got a hash and no block. Without `--txpool.nolocals`, a cancelled payment could come back.
+- `v-evm/01`, in the first fix: free replacements grew to 96% of the room. It is now counted in whole KiB, and reserved.
 - A blob transaction that was sent to a signer's own geth failed every build.
 
 ## Cause
@@ -18,15 +19,15 @@ geth's pool alone chose a block's transactions, by rules and settings that the s
 ## Fix
 
 The pool only proposes a block. The signer takes out blob transactions and what has been dropped or replaced, and adds what it keeps that is overdue. So a low tip gets its block, and a cancellation holds, with geth's defaults. If bytes are scarce, it chooses by the tip for each byte.
-One sender gets an eighth of the room for what no block can take. From half of the room on, the lowest tip doubles 64 times. A replacement needs no room.
+One sender gets an eighth of the room for what no block can take. From half of the room on, the lowest tip doubles 64 times. A replacement that is no larger needs no room.
 
 The script of `evm/02` passes: blocks now take those transactions, and they pay.
 
-One use of `--txpool.nolocals` remains, and no call shows whether geth has it. Without it geth offers a *dropped* transaction again each minute, and the signers remember that drop only in memory, for 3 hours. The guide has the flag, and says so.
+One use of `--txpool.nolocals` remains, and no call shows whether geth has it. Without it geth offers a transaction again each minute until its nonce is spent. What a reorg has dropped stays out for good. But one that was given up while it waited, for lack of funds or after 3 hours, can come back once the signers have forgotten it. The guide has the flag, and says so.
 
 ## Test
 
-In `engineapi`: `TestABidThatPaysGetsInThoughCheaperOnesHaveTakenAllThatTheyCan`, `TestTransactionsThatNoBlockCanTakeLeaveRoomForTheOthers` and `TestAReplacementNeedsNoRoomButMustOutbidWhatIsKept`.
+In `engineapi`: `TestABidThatPaysGetsInThoughCheaperOnesHaveTakenAllThatTheyCan`, `TestTransactionsThatNoBlockCanTakeLeaveRoomForTheOthers`, `TestFreeTransactionsGetNoMoreRoomByComingAtOnce` and `TestAReplacementNeedsNoRoomButMustOutbidWhatIsKept`.
 In `examples/ethereum`: `TestLargeTransactionsDoNotCrowdOutOneThatPaysMoreForEachByte`, `TestATransactionWhoseTipIsUnderTheClientsLowestGetsABlock` and `TestABlobTransactionInThePoolStopsNoBlock`.
 
 ## Cost
