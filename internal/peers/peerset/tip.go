@@ -66,6 +66,10 @@ func (t *tipWatch) excuse(now time.Time) { t.freshAt = now }
 func (t *tipWatch) advance(now time.Time, h *chain.Header, signedSinceStart bool) {
 	signed := time.UnixMilli(int64(h.TimeMs))
 	age := min(max(now.Sub(signed), -maxAge), maxAge)
+	if !t.changedAt.IsZero() {
+		// A step of the node's own clock changes every age by as much. The monotonic clock leaves it out.
+		t.usualAge += now.Round(0).Sub(t.changedAt.Round(0)) - now.Sub(t.changedAt)
+	}
 	// If the signer's clock has gone back, the ages before say nothing of those to come.
 	// Defence: an absurd signed time does not leave a node searching.
 	if t.changedAt.IsZero() || signed.Add(t.staleAfter()).Before(t.signed) {
@@ -77,7 +81,7 @@ func (t *tipWatch) advance(now time.Time, h *chain.Header, signedSinceStart bool
 			t.pauses = [2]pause{t.pauses[1], {length, h.Height}}
 		}
 	}
-	// The usual age creeps up, so that a clock that was stepped is forgiven.
+	// The usual age creeps up, so that a signer's clock that runs slow is forgiven.
 	t.usualAge = min(age, t.usualAge+min(now.Sub(t.changedAt), time.Minute)/16)
 	// Defence: heads that come ever later are stale.
 	if age < t.usualAge+t.staleAfter() && h.Weight != t.weight {

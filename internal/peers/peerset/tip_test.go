@@ -3,6 +3,7 @@ package peerset
 import (
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/tessel-network/tessel/chain"
 )
@@ -37,5 +38,36 @@ func TestOneOutageDoesNotMakeANodePatient(t *testing.T) {
 	const short, long = 200 * time.Millisecond, 9 * time.Second
 	if stale := staleBefore(short, short, short, long, short, short, long); !stale[6] {
 		t.Error("the second pause did not look stale")
+	}
+}
+
+// stepped reads a wall clock that has been set forward. Package time cannot move that without the monotonic clock.
+func stepped(now time.Time, step time.Duration) time.Time {
+	now = now.Add(step)
+	(*[2]int64)(unsafe.Pointer(&now))[1] -= int64(step)
+	return now
+}
+
+func TestAStepOfTheNodesClockNeitherMakesHeadsStaleNorHidesLateOnes(t *testing.T) {
+	start := time.Now()
+	if now := stepped(start, time.Hour); now.Sub(start) != 0 || now.Round(0).Sub(start) != time.Hour {
+		t.Fatal("time.Time has another layout")
+	}
+	for _, step := range []time.Duration{time.Hour, 10 * time.Second, -time.Hour} {
+		var watch tipWatch
+		staleAfter := func(height uint64, step, delay time.Duration) bool {
+			signed := start.Add(time.Duration(height) * time.Second)
+			now := stepped(signed.Add(delay), step)
+			watch.advance(now, &chain.Header{Fields: chain.Fields{Height: height, Weight: height, TimeMs: uint64(signed.UnixMilli())}}, true)
+			return watch.stale(now)
+		}
+		for height := uint64(1); height <= 20; height++ {
+			if staleAfter(height, step*time.Duration(min(height/10, 1)), 0) {
+				t.Fatalf("after a step of %v, block %d came at once and looked stale", step, height)
+			}
+		}
+		if !staleAfter(21, step, 8*time.Second) {
+			t.Errorf("after a step of %v, a block that was 8 s late looked fresh", step)
+		}
 	}
 }
