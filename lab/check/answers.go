@@ -17,12 +17,16 @@ const (
 	mayLagMs          = 6000
 	mayRefuseFor      = 10 * time.Second       // without verified block data, and not counting slow commits
 	slowCommit        = 500 * time.Millisecond // a wait for the disk that lasts longer may from then on be why no data comes
+	// Honest peers that send blocks at leastPace, in bytes a second, are not withholding. That excuses up to mayAwaitBlock between two whole ones.
+	leastPace     = 1 << 10
+	mayAwaitBlock = 3 * time.Minute
 )
 
 // liveness is what the node has shown since its last start.
 type liveness struct {
 	lastLive    *block        // nil until it first answers
 	dataAt      time.Duration // when it last showed new block data, or was live
+	awaited     time.Duration // what blocks on their way have added to that since
 	refusedAt   time.Duration // when it last showed that it was syncing
 	behindSince time.Duration // since when it has been live and far behind; zero if not
 	behindDiffs uint64        // what it had saved then
@@ -184,7 +188,7 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 	}
 	switch s.State {
 	case record.Live:
-		n.dataAt = at
+		n.hasData(at)
 		if far && n.lastLive != nil {
 			n.checkLapse(at, s, head)
 		}
@@ -202,9 +206,9 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 			return
 		}
 		if (s.Unlinked && t.mayBeUnlinked(head)) || n.isRebuilding(head) {
-			n.dataAt = at
+			n.hasData(at)
 		} else if n.status.State == record.Live {
-			n.dataAt = at
+			n.hasData(at)
 			if !t.hasFarBetter(n.head) && !t.hasFarBetter(head) {
 				n.broke(3, at, "refuses queries at %s, though nothing signed is far enough ahead", head.Ref)
 			}
@@ -212,6 +216,17 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 			n.broke(3, at, "still refuses queries after %.0f s without block data", (at - n.dataAt).Seconds())
 		}
 	}
+}
+
+// hasData gives the node its whole time to refuse again.
+func (n *Node) hasData(at time.Duration) { n.dataAt, n.awaited = max(n.dataAt, at), 0 }
+
+// Receiving notes more bytes of blocks that need not be whole: signed chunks, or honest peers' answers.
+func (n *Node) Receiving(at time.Duration, bytes int64) {
+	n.c.mu.Lock()
+	defer n.c.mu.Unlock()
+	excused := max(min(time.Duration(bytes)*time.Second/leastPace, at-n.dataAt, mayAwaitBlock-n.awaited), 0)
+	n.dataAt, n.awaited = n.dataAt+excused, n.awaited+excused
 }
 
 // heldByDisk is for how long, since the last block data, the commit that is under way may have kept more from coming.

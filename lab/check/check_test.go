@@ -161,6 +161,14 @@ func (s *story) refusesThrough(commits int, each time.Duration) {
 	s.says(record.Syncing, s.a[1], fetched(10, 1))
 }
 
+// refusesWhileReceiving has the node refuse for a far chain for some statuses, before each of which honest peers send it bytes.
+func (s *story) refusesWhileReceiving(statuses int, bytes int64) {
+	for range statuses {
+		s.Receiving(s.now+2*time.Second, bytes)
+		s.says(record.Syncing, s.a[1], fetched(10, 1))
+	}
+}
+
 // refusesAmidACommit has the node refuse for a far chain for some statuses, and then for more while one commit lasts.
 func (s *story) refusesAmidACommit(before, amid int) {
 	s.says(record.Live, s.a[1])
@@ -335,6 +343,29 @@ func TestStories(t *testing.T) {
 			for height := range uint64(8) {
 				s.says(syncing, s.a[1], func(st *Status) { st.Headers = 3 + height })
 			}
+		}},
+		{"refusing while a block is on its way", "", func(s *story) {
+			s.says(live, s.a[1])
+			s.refusesWhileReceiving(30, 2<<10)
+		}},
+		{"refusing while a block only trickles", "3: still refuses", func(s *story) {
+			s.says(live, s.a[1])
+			s.refusesWhileReceiving(8, 100)
+		}},
+		{"refusing after a large part of a block, and no more", "3: still refuses", func(s *story) {
+			s.says(live, s.a[1])
+			s.refusesWhileReceiving(2, 1<<20)
+			s.refusesWhileReceiving(6, 0)
+		}},
+		{"refusing for over three minutes in which no block is whole", "3: still refuses", func(s *story) {
+			s.says(live, s.a[1])
+			s.refusesWhileReceiving(97, 2<<10)
+		}},
+		{"refusing for as long, with a whole block amid them", "", func(s *story) {
+			s.says(live, s.a[1])
+			s.refusesWhileReceiving(50, 2<<10)
+			s.Fed(s.now)
+			s.refusesWhileReceiving(50, 2<<10)
 		}},
 		{"refusing through commits of 3 s", "", func(s *story) { s.refusesThrough(10, 3*time.Second) }},
 		{"refusing through too many of them", "3: still refuses", func(s *story) { s.refusesThrough(20, 3*time.Second) }},

@@ -149,7 +149,7 @@ func (n *Node) Status(at time.Duration, s Status) {
 		return
 	}
 	if s.Head != n.status.Head || s.Bodies != n.status.Bodies || s.Diffs != n.status.Diffs {
-		n.dataAt = at
+		n.hasData(at)
 		n.progressed(at)
 	} else if s.Headers != n.status.Headers && min(s.Headers, n.status.Headers) < n.backlog {
 		n.progressAt = at // a chain that goes on always has new headers, so only old ones count
@@ -209,5 +209,5 @@ func (n *Node) checkFinality(at time.Duration, s Status, head *block) {
 func (n *Node) Fed(at time.Duration) {
 	n.c.mu.Lock()
 	defer n.c.mu.Unlock()
-	n.dataAt = max(n.dataAt, at)
+	n.hasData(at)
 }

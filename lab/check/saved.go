@@ -296,7 +296,7 @@ func (n *Node) Delivered(at time.Duration, id uint64, nBodies, nDiffs int) {
 }
 
 func (n *Node) arrive(at time.Duration, p part) {
-	n.dataAt = max(n.dataAt, at)
+	n.hasData(at)
 	if _, again := n.arrived[p]; !again && p.block != nil && n.running {
 		n.arrived[p], n.commits.lastArrival = at, at
 		n.progressed(at)

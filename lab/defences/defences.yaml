@@ -64,6 +64,10 @@
   old: 'return b.left > 0 || hung'
   new: 'return true || hung'
   test: TestAWithheldChainCostsTenSecondsAndOnlyItsDataRenewsThem
+- name: An answer that never ends prolongs a refusal only for a bounded time
+  old: 'maxInTransit-b.inTransit, '
+  new: ''
+  test: TestBytesOfABlockProlongARefusalOnlyWhileTheyComeAndForABoundedTime
 
 # The address book.
 - name: One source fills at most 128 entries

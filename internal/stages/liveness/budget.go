@@ -3,13 +3,19 @@ package liveness
 import (
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/stage"
 )
 
 const (
 	// DataTimeout is how long a node refuses queries for a distant chain that sends no
-	// block data, while it could take some. It is the most that a withheld chain can cost.
+	// block data, while it could take some.
 	DataTimeout = 10 * time.Second
+	// A block cannot be verified until it is whole, and on a thin link that takes longer than DataTimeout. So the time in which
+	// its bytes come at leastPace, in bytes a second, is given back, up to maxInTransit between one verified block and the next.
+	// That lets two full blocks share a link of 100 kbit/s, and is the most that a peer gains by sending junk.
+	leastPace    = 1 << 10
+	maxInTransit = 3 * time.Minute
 	// slowJob is the wait for a commit from which the fetcher holds downloads back. Any job that takes as long may be why no data comes.
 	slowJob = 500 * time.Millisecond
 	// lookEvery is the most that one hold-up of the node's own can take from the budget before it is noticed.
@@ -21,6 +27,7 @@ const (
 //
 // Invariants: it runs down only while the node is behind and waits for nothing but its peers. It is filled
 // by block data of a distant chain, and by finality that has passed every header that it was spent on.
+// Bytes that are not verified yet only give back time in which they came, and never begin a refusal.
 type budget struct {
 	left    time.Duration
 	spentOn uint64 // the highest header that the node has been behind since it last caught up
@@ -31,8 +38,11 @@ type budget struct {
 	chargedTo, runsUntil time.Time
 	nextLook             time.Time // zero if none is due
 
-	lastBlock *stage.Node   // whose data last filled it, while the node is behind
-	earned    time.Duration // what that added
+	inTransit time.Duration // given back since it was last filled
+	transitTo time.Time     // no earlier moment is given back again
+
+	lastBlock             *stage.Node   // whose data last filled it, while the node is behind
+	earned, earnedTransit time.Duration // what that added to left, and took off inTransit
 	// withheld is the first block that was missing when it last ran out.
 	withheld *stage.Node
 }
@@ -85,6 +95,31 @@ func (m *Monitor) DataArrived(n *stage.Node) {
 	m.charge()
 	b := &m.budget
 	b.behind, b.lastBlock, b.earned, b.left = true, n, DataTimeout-b.left, DataTimeout
+	b.earnedTransit, b.inTransit = b.inTransit, 0
+	m.run()
+}
+
+// DataArriving notes some bytes of a block that is not whole yet, which have come since a time.
+// Those of another chain count only on a full downlink, where they are what the awaited ones wait for.
+func (m *Monitor) DataArriving(h *chain.Header, bytes int, since time.Time, linkIsFull bool) {
+	b := &m.budget
+	if !b.behind || b.left == 0 {
+		return
+	}
+	if n := m.tree.Get(h.Ref()); !linkIsFull && (n == nil || !m.awaited(n)) {
+		return
+	}
+	if m.charge(); b.left == 0 {
+		return
+	}
+	if since.Before(b.transitTo) {
+		since = b.transitTo
+	}
+	// Defence: an answer that never ends prolongs a refusal only for a bounded time.
+	took := min(m.loop.Now().Sub(since), time.Duration(bytes)*time.Second/leastPace, maxInTransit-b.inTransit, DataTimeout-b.left)
+	if took > 0 {
+		b.left, b.inTransit, b.transitTo = b.left+took, b.inTransit+took, since.Add(took)
+	}
 	m.run()
 }
 
@@ -93,7 +128,8 @@ func (m *Monitor) awaitsHeavierChain() bool {
 	m.charge()
 	b := &m.budget
 	if b.lastBlock != nil && b.lastBlock.Dead() && !m.isApplied(b.lastBlock) {
-		b.left, b.lastBlock = max(b.left-b.earned, 0), nil // a block that turns out invalid has earned no time
+		// A block that turns out invalid has earned no time.
+		b.left, b.inTransit, b.lastBlock = max(b.left-b.earned, 0), b.inTransit+b.earnedTransit, nil
 	}
 	if !m.isBehind() {
 		m.keepBudget()
@@ -118,7 +154,7 @@ func (m *Monitor) keepBudget() {
 	b := &m.budget
 	caughtUp := b.lastBlock != nil && m.isApplied(b.lastBlock)
 	if caughtUp || b.spentOn <= m.tree.Root().Height {
-		b.left, b.spentOn = DataTimeout, 0
+		b.left, b.inTransit, b.spentOn = DataTimeout, 0, 0
 	}
 	b.behind, b.lastBlock = false, nil
 }

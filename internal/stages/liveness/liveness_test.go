@@ -76,6 +76,59 @@ func TestARefusalLapsesTenSecondsAfterTheLastDataWhateverHeadersCome(t *testing.
 	want(t, p, view.Live)
 }
 
+// refusalWhile is for how long a node refuses for a far chain while each second brings some bytes of a block, from some peers.
+func refusalWhile(t *testing.T, ofThatChain, linkIsFull bool, peers int, bytes func(second int) int) (refused time.Duration) {
+	p, far, near := start(t, true), stagetest.Grow(stagetest.Genesis, 100, stagetest.Heavier), stagetest.Grow(stagetest.Genesis, 1)
+	p.Headers.Offer(append(far.Headers(), near.Tip())...)
+	h := near.Tip()
+	if ofThatChain {
+		h = far.Headers()[0]
+	}
+	want(t, p, view.Syncing)
+	for second := range 600 {
+		p.Pass(time.Second)
+		for range peers {
+			p.Liveness.DataArriving(h, bytes(second), p.Now().Add(-time.Second), linkIsFull)
+		}
+		if mode, _ := decide(p); mode != view.Live {
+			refused += time.Second
+		}
+	}
+	return refused + time.Second
+}
+
+func TestBytesOfABlockProlongARefusalOnlyWhileTheyComeAndForABoundedTime(t *testing.T) {
+	during := func(from, to, bytes int) func(int) int {
+		return func(second int) int {
+			if second < from || second >= to {
+				return 0
+			}
+			return bytes
+		}
+	}
+	for _, c := range []struct {
+		name        string
+		ofThatChain bool
+		linkIsFull  bool
+		peers       int
+		bytes       func(second int) int
+		seconds     time.Duration
+	}{
+		{"a minute of a thin link", true, false, 1, during(0, 60, 1<<10), 70},
+		{"shared by four peers", true, false, 4, during(0, 60, 256), 70},
+		{"junk without end", true, false, 1, during(0, 600, 1<<20), 190},
+		{"one burst from many peers", true, false, 50, during(8, 9, 1<<20), 11},
+		{"a drip", true, false, 1, during(0, 600, 20), 11},
+		{"bytes after it has lapsed", true, false, 1, during(10, 600, 1<<20), 10},
+		{"bytes of another chain", false, false, 1, during(0, 600, 1<<20), 10},
+		{"a link that those keep full", false, true, 1, during(0, 60, 64<<10), 70},
+	} {
+		if got := refusalWhile(t, c.ofThatChain, c.linkIsFull, c.peers, c.bytes); got != c.seconds*time.Second {
+			t.Errorf("with %s it refused for %v, not %d s", c.name, got, c.seconds)
+		}
+	}
+}
+
 func TestANodeWhoseHeadFinalityRulesOutIsUnwinding(t *testing.T) {
 	p := start(t, true)
 	p.Apply(stagetest.Grow(stagetest.Genesis, 2, stagetest.Heavier)...)
