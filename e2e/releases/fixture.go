@@ -23,12 +23,13 @@ import (
 const (
 	Stopped     = "d759740e-stopped"
 	Killed      = "d759740e-killed"
-	LastStopped = "28fb20fa-stopped"
+	LastStopped = "695a081f-stopped"
 	Prerelease  = "f1f1ff0-stopped" // of which only the export can be read
 )
 
 // Released lists every fixture that must open whole. One that has moved was killed, on a chain whose heights count from 9,000,000.
-var Released = []string{Stopped, Killed, "3a3940b7-stopped", "3a3940b7-killed", "3a3940b7-moved", LastStopped, "28fb20fa-killed", "28fb20fa-moved"}
+var Released = []string{Stopped, Killed, "3a3940b7-stopped", "3a3940b7-killed", "3a3940b7-moved", LastStopped, "28fb20fa-stopped", "28fb20fa-killed", "28fb20fa-moved",
+	"695a081f-killed", "695a081f-moved"}
 
 //go:embed testdata/*.tar.zst
 var archives embed.FS

@@ -6,7 +6,7 @@ cd "$(dirname "$0")"
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
-[ $# -gt 0 ] || set -- {28fb20fa,3a3940b7}-{stopped,killed,moved} d759740e-{stopped,killed} f1f1ff0-stopped
+[ $# -gt 0 ] || set -- {695a081f,28fb20fa,3a3940b7}-{stopped,killed,moved} d759740e-{stopped,killed} f1f1ff0-stopped
 for fixture in "$@"; do
   commit=${fixture%-*}
   ./build.sh "$commit" "$work/$commit"

@@ -66,7 +66,16 @@ func TestANetworkUpgradesNodeByNodeUnderLoad(t *testing.T) {
 
 func TestANetworkOfTheLastReleaseUpgradesInAnyOrderAndCanGoBack(t *testing.T) {
 	testmark.Slow(t)
-	old, next := released(t, "28fb20fa"), current(t)
+	upgradeAndGoBack(t, "695a081f")
+}
+
+func TestANetworkOfTheReleaseBeforeUpgradesInAnyOrderAndCanGoBack(t *testing.T) {
+	testmark.Slow(t)
+	upgradeAndGoBack(t, "28fb20fa")
+}
+
+func upgradeAndGoBack(t *testing.T, release string) {
+	old, next := released(t, release), current(t)
 	w := newNetwork(t)
 	archive := w.add("archive", old, "--history", "all")
 	pin := w.add("pin", old, "--bootstrap", w.address(archive))

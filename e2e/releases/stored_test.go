@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,6 +63,10 @@ func TestAReleasedArchiveStaysOneWithoutTheSettingAndAPrunedNodeDoesNotBecomeOne
 		eachEnding(t, dir, func(t *testing.T, u unpacked) {
 			cfg := u.nodeConfig(dir)
 			cfg.History = 0
+			history := history
+			if dir == "pruned" && strings.HasPrefix(u.name, "695a081f") { // the first release to record the setting
+				history = 16
+			}
 			for range 2 {
 				n, err := node.Start(cfg)
 				check(t, err)
@@ -163,7 +168,7 @@ func TestAReleasedSequencerBuildsADamagedDirAgain(t *testing.T) {
 }
 
 func TestEarlierExportsImport(t *testing.T) {
-	for _, name := range []string{Prerelease, Stopped, "3a3940b7-stopped", LastStopped} {
+	for _, name := range []string{Prerelease, Stopped, "3a3940b7-stopped", "28fb20fa-stopped", LastStopped} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := unpack(t, name)

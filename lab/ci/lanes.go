@@ -32,7 +32,7 @@ var (
 )
 
 // buildReleases builds, under the folder $0, the programs that e2e/releases runs beside today's.
-const buildReleases = `for commit in d759740e 28fb20fa; do e2e/releases/build.sh $commit "$0/$commit"; done`
+const buildReleases = `for commit in d759740e 28fb20fa 695a081f; do e2e/releases/build.sh $commit "$0/$commit"; done`
 
 // python is the distribution's. It is built with optimizations, and takes a third less CPU than pyenv's.
 const python = "/usr/bin/python3"
