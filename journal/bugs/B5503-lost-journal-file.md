@@ -16,6 +16,7 @@ A journal takes any gap for one that an import has left below finality.
 
 See [`holdings`](../../sequencer/group/holdings.go). The member goes on voting, and is fit again once the block is settled or final.
 A lost tip needs no comparison. The log gives that entry again, as it does [`Decisions`](B5502-old-decisions.md). If the log has forgotten it, the snapshot shows the loss, and the member does not start.
+The same tester showed that a snapshot of `695a081f` does not, so a starting member also compares its tip with those of the upgraded members.
 For any other file, stopping was rejected: two members with one lost file each would stop the chain, and a member whose nodes are all behind cannot be sure that a gap is above finality.
 
 ## Tests

@@ -68,3 +68,18 @@ func (h *holdings) check() error {
 	}
 	return fmt.Errorf("%w; wait until that is final, or %s", h.missing, rebuildAdvice)
 }
+
+// checkTip fails if a starting member's journal ends where another's does, and yet has an earlier tip, which its log will not give it again.
+// Its own snapshot shows that too, unless an earlier release wrote it.
+func (c *core) checkTip(heard answers) error {
+	own, _ := heard.from(c.self)
+	for _, theirs := range heard {
+		if own.Bounded || theirs.end() != own.end() || theirs.TipEntries <= own.TipEntries {
+			continue
+		}
+		if replayed, _ := c.replica.position(); replayed.Count >= theirs.TipEntries {
+			return fmt.Errorf("the journal has lost the file of entry %d, which %s has", theirs.TipEntries-1, theirs.Address)
+		}
+	}
+	return nil
+}

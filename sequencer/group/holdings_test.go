@@ -142,3 +142,27 @@ func TestAMemberThatHasLostTheFileOfAnUnwindNeverLeadsFromTheOldTip(t *testing.T
 		})
 	}
 }
+
+func TestAMemberThatHasLostItsTipStopsThoughItsSnapshotIsOfAnEarlierRelease(t *testing.T) {
+	testmark.Slow(t)
+	c := runningCluster(t, 3)
+	m := c.machines[0]
+	for range keptEntries {
+		c.commitSettled(c.confirmed[0].Ref())
+	}
+	c.settle()
+	c.eventually("a snapshot has the tip", func() bool {
+		snapshot, _, _ := m.group().store.Open(stateName)
+		return snapshot.Index > keptEntries/2
+	})
+	tip := m.group().Journal().State()
+	owner := fmt.Sprintf("member %s on chain %s", m.ID(), network.Genesis.Network().GenesisHash)
+	c.kill(m)
+	s, err := readStore(m.cfg.FS, "member/log", owner)
+	c.check(err)
+	c.check(s.saveState(func(v *savedState) { v.TipEntries, v.Decisions = 0, nil }))
+	c.check(m.cfg.FS.Remove(fmt.Sprintf("member/journal/%020d-%d.signed", tip.TipEntries-1, tip.Tip.Height)))
+	c.start(m)
+	c.eventually("it stops", func() bool { return m.group().Err() != nil })
+	c.refused(m.running.Swap(nil).Close(), "has lost the file of entry")
+}
