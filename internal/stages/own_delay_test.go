@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/internal/stages"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // farBehind is a live node that has just learned of 100 more blocks, while the jobs of some queues hang. It has been sent the first few.
@@ -99,6 +100,24 @@ func TestAWithheldChainLapsesOnADiskThatIsSlowAndNeverIdle(t *testing.T) {
 			}
 		}
 		t.Logf("with commits of %v it refused for %v", commit, refused)
+	}
+}
+
+// The relay pushes new blocks whether or not the disk has room, so every commit has waited for the one before.
+func TestAWithheldChainLapsesOnASlowDiskWhileBlocksArePushed(t *testing.T) {
+	testmark.KnownBug(t, "B5602")
+	w, n, head := following(t, 5)
+	n.OfferHeaders(headersOf(w.grow(head, 100, heavier(1000)).after(5))...)
+	n.stuck[machine.Save] = true
+	for second := 1; n.Status().Mode != stages.Live; second++ {
+		if second > 180 {
+			t.Fatal("it still refuses after three minutes:", n.Status().Reason)
+		}
+		head = w.grow(head, 1)
+		n.push(head)
+		if n.pass(time.Second); second%3 == 0 {
+			n.finishOne(machine.Save)
+		}
 	}
 }
 

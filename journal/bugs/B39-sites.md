@@ -64,6 +64,9 @@ Left to try: keep the quartile, but count only the peers that are sending chunks
 In a trace, 50 to 118 requests were still open across the link. Several nodes rank first or second at a time, and those withdraw nothing. Each keeps up to five answers open, at 1 to 9 KB/s.
 Left to try: they too keep only one, and begin it again once the link has cleared. A toll on at most 64 KB of a block had not cured it, and nor had one request across the link at a time.
 
+**`net/world-7712002`** was drawn by a model, as a tester, at `695a081f`. Of its 326 simulated nodes 66 ended not live, and five were stuck for good. A quarter of them share a link of 17 times the chain's rate, and its blocks come in runs of 625 KB.
+It was not traced, and is put here by likeness. It is too large for CI, where world 20159 and [B4281](B4281-site-of-ten-falls-behind.md)'s stand for it.
+
 ## Tests
 
 In `lab/steady`, `TestNodesReachTheTipAndStayThereInASite`, `TestNodesReachTheTipAndStayThereInACrowdedSite`, `TestNodesReachTheTipAndStayThereWithTheSequencerInASite` and `TestNodesOfWorld20159ReachTheTipAndStayThere` have the cases.
