@@ -36,6 +36,8 @@ The smaller budget also cut each peer's reserve to 72 KiB, so twelve slow peers 
 `e2e.TestASmallNodeOnFullBlocksStaysWithinItsMemoryAmongHostilePeersAndCallers` is a short siege, which took 333 MiB without the fix, and 250 to 291 with it. Its check of the bound may fail, and that of 40 MiB more must hold, which CI at first did not enforce ([B1802](B1802-marked-subtest-hides-a-bound.md)).
 `serve.TestTheSmallestNodesReserveCarriesFullBlocksToADistantPeer` was seen to fail with the smaller reserve.
 
+A later try at what is left did not show it. With `GOMAXPROCS=32` on three cores, three runs of that siege took 265 to 270 MiB of 288. So no lower limit on the heap could be judged, and none was set.
+
 ## Cost
 
 Below 512 MiB a node downloads more slowly on a very fast link, serves states more slowly, and is crowded by fewer hostile peers than [B140](B140-room-for-answers.md) and [B141](B141-asked-crowd.md) say. At the default the state has 500 MiB, and not 580.

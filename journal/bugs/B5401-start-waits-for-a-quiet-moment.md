@@ -15,7 +15,8 @@ The scrub took a step only while no commit was due or under way.
 ## Fix
 
 The start's mark is fixed when the stages are made: the highest block that the disk names as final. Finality that has come since cannot hold the former head. The same goes for stages that are made again for a rules record.
-A step of the scrub that has waited 4 s goes ahead.
+A step of the scrub that has waited 4 s goes ahead, unless the node is catching up.
+That exception was missing at first, and a simulated newcomer with a slow disk was then late (`swarm.TestANodeWithASlowDiskAndAThinLinkCatchesUpWithinAMinuteMore`).
 
 ## Tests
 

@@ -3,6 +3,7 @@ package history
 import (
 	"time"
 
+	"github.com/tessel-network/tessel/internal/stages/stage"
 	"github.com/tessel-network/tessel/internal/storage"
 )
 
@@ -34,7 +35,7 @@ func (s *Scrubber) Step() {
 	if s.bytesPerSecond == 0 || s.resting || !s.history.caughtUp() {
 		return
 	}
-	if s.latest.IsZero() {
+	if s.latest.IsZero() || s.head.Height()+stage.TipBlocks < s.tree.Best().Height { // one that is catching up needs all of its disk
 		s.latest = s.loop.Now().Add(scrubPatience)
 	}
 	if busy := s.loop.StateBusy() || s.saver.Committing() || s.saver.Due(); busy && s.loop.Now().Before(s.latest) {
