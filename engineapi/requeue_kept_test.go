@@ -233,6 +233,18 @@ func TestBlocksThatAnEarlierReleaseHasKeptBesideTheirRecordAreDone(t *testing.T)
 	}
 }
 
+func TestANewLeaderIsToldOfEveryDropBeforeItBuilds(t *testing.T) {
+	r := newKeptRig(t)
+	check(t, r.dropKept(r.kept.nextStamp(0), []transaction{{slot: slot{nonce: 7}}}))
+	for nonce := range uint64(3) {
+		check(t, r.send(nonce, 10, firstBytes/2))
+	}
+	first, err := r.tellKept(t.Context(), keptCall{Bytes: firstBytes})
+	if err != nil || len(first.Entries) != 2 || first.Entries[0].Nonce != 2 || first.Entries[1].Nonce != 7 {
+		t.Errorf("it gets %d entries, and not the last transaction and the drop: %v", len(first.Entries), err)
+	}
+}
+
 func TestAFullPoolIsNoVerdictOnATransaction(t *testing.T) {
 	r := newKeptRig(t)
 	for _, words := range append(poolIsFull, outbid) {

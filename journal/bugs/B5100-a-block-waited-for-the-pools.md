@@ -15,7 +15,7 @@ Before its first block a leader read every member's `txpool_content`, and offere
 
 ## Fix
 
-[The design](../kept-is-the-record.md) has the whole rule. A new leader waits only for the saved blocks and the latest 256 KiB that a majority keeps. The rest comes in the background, with no short deadline.
+[The design](../kept-is-the-record.md) has the whole rule. A new leader waits only for the saved blocks, the drops and the latest 256 KiB that a majority keeps. The rest comes in the background, with no short deadline.
 The pool is read only to adopt what it alone has, and then by hash and signed bytes.
 
 Both scripts pass. With 30,000 waiting the member was ready after 1 s, and the failover took 0.5 s (one run, on four shared cores).

@@ -21,13 +21,14 @@ Once nothing of a saved block waits, a record says so, and replaces it. [The des
 
 The first fix forgot a drop at a restart, once its blocks were done. Another model, as a tester, then brought the payment back by a power cut that left geth on the old branch (`v-evm/02`), by a member of `695a081f` (`v-evm/03`), and by a geth without `--txpool.nolocals` (`v-evm/04`).
 So the file also keeps the hash of each dropped transaction for good. Only a later acceptance lets that one in again. A start also leaves out the blocks that an old member has kept beside their record.
+A new leader also gets every drop before it builds. At first it got only the latest, and made a payment that had been given up while it was cut off (`v-evm/05`).
 
-All six scripts pass.
+All seven scripts pass. That of `v-evm/03` failed in one of twelve runs, on crowded cores and with no logs kept. The old member may have led in it; that is not known.
 
 ## Test
 
 In `examples/ethereum`: `TestADroppedSendersLaterPaymentIsNotMadeThoughThePoolHasItBack`, `TestADropOutlivesItsLeaderThoughTheNextHasMissedIt`, `TestBlocksThatAreDoneLeaveTheFileAndNoMemberBringsThemBack` and `TestRemovedTransactionsAreOfferedHoweverFarFinalityHasPassedThem`.
-In `engineapi`: `TestBlocksThatAnEarlierReleaseHasKeptBesideTheirRecordAreDone`.
+In `engineapi`: `TestBlocksThatAnEarlierReleaseHasKeptBesideTheirRecordAreDone` and `TestANewLeaderIsToldOfEveryDropBeforeItBuilds`.
 
 ## Cost
 
