@@ -3,6 +3,7 @@ package engineapi
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math/big"
 	"slices"
 
@@ -38,11 +39,23 @@ func (q *Requeue) buildWaiting(ctx context.Context, t *trial, maxBytes int) (*en
 	} else if isFit && len(more) == 0 {
 		return built, nil
 	}
-	chosen := choose(proposed, more, block, maxBytes)
-	if isFit && slices.EqualFunc(chosen, proposed, func(a, b transaction) bool { return a.slot == b.slot }) {
-		return built, nil
+	for {
+		chosen := choose(proposed, more, block, maxBytes)
+		if isFit && slices.EqualFunc(chosen, proposed, func(a, b transaction) bool { return a.slot == b.slot }) {
+			return built, nil
+		}
+		var failed drops
+		isLast := t.isLate()
+		amended, err := t.longest(ctx, chosen, block.GasLimit, failed.add)
+		if err != nil || len(failed.first) == 0 || isLast {
+			return amended, err
+		}
+		// Those that have failed must not keep the bytes that they have won.
+		isFit = isFit && !slices.ContainsFunc(proposed, failed.covers)
+		if proposed, more = slices.DeleteFunc(proposed, failed.covers), slices.DeleteFunc(more, failed.covers); t.isLate() {
+			more = nil
+		}
 	}
-	return t.longest(ctx, chosen, block.GasLimit, func(transaction, error) {})
 }
 
 // vet gives those of the pool's transactions that a block may have.
@@ -66,7 +79,7 @@ func (q *Requeue) vet(raws [][]byte) (fit []transaction) {
 	return fit
 }
 
-// leftOut gives kept transactions that could follow the proposed ones.
+// leftOut gives kept transactions that could follow the proposed ones, and that their senders can pay for.
 func (q *Requeue) leftOut(ctx context.Context, proposed []transaction, baseFee *big.Int, maxBytes int) (more []transaction, _ error) {
 	nonces, err := q.client.noncesOf(ctx, q.kept.dueSenders(baseFee, maxDueSenders))
 	for _, t := range proposed {
@@ -74,17 +87,24 @@ func (q *Requeue) leftOut(ctx context.Context, proposed []transaction, baseFee *
 			nonces[t.sender] = t.nonce + 1
 		}
 	}
+	runs := map[common.Address][]*keptEntry{}
 	for sender, next := range nonces {
-		run := q.kept.runFrom(slot{sender, next}, baseFee, 4*maxOfferedCount/len(nonces))
 		q.kept.setNext(slot{sender, next})
-		bytes := 0
-		for _, e := range run {
-			if bytes += e.carriedBytes(); bytes <= maxBytes {
-				more = append(more, e.transaction)
-			}
+		if run := q.kept.runFrom(slot{sender, next}, baseFee, 4*maxOfferedCount/len(nonces)); len(run) > 0 {
+			runs[sender] = run
 		}
 	}
-	return more, err
+	balances, balancesErr := q.client.balancesOf(ctx, slices.Collect(maps.Keys(runs)))
+	for sender, balance := range balances {
+		bytes := 0
+		for _, e := range runs[sender] {
+			if bytes += e.carriedBytes(); bytes > maxBytes || balance.Sub(balance, e.Cost()).Sign() < 0 {
+				break
+			}
+			more = append(more, e.transaction)
+		}
+	}
+	return more, cmp.Or(err, balancesErr)
 }
 
 func bytesOf(some []transaction) (bytes int) {
@@ -99,7 +119,7 @@ func bytesOf(some []transaction) (bytes int) {
 func choose(proposed, more []transaction, block *engine.ExecutableData, maxBytes int) (chosen []transaction) {
 	type bid struct {
 		transaction
-		isMore  bool
+		place   int
 		perByte float64
 	}
 	var bids []bid
@@ -109,25 +129,30 @@ func choose(proposed, more []transaction, block *engine.ExecutableData, maxBytes
 		leastGas := params.TxGas + params.TxCostFloorPerToken*uint64(len(t.Data()))
 		perByte := (tip + 1) * float64(leastGas) / float64(len(t.raw))
 		lowest[t.sender] = min(perByte, cmp.Or(lowest[t.sender], perByte))
-		bids = append(bids, bid{t, i >= len(proposed), lowest[t.sender]})
+		bids = append(bids, bid{t, min(i, len(proposed)), lowest[t.sender]})
 	}
 	sorted := bids[len(proposed):]
 	if bytesOf(proposed)+bytesOf(more) > maxBytes {
 		sorted = bids
 	}
 	slices.SortStableFunc(sorted, func(a, b bid) int { return cmp.Compare(b.perByte, a.perByte) })
+	var won []bid
 	var proposedGas, moreGas uint64
 	stopped := map[common.Address]bool{}
 	for _, b := range bids {
 		withProposed, withMore := min(proposedGas+b.Gas(), block.GasUsed), moreGas
-		if b.isMore {
+		if b.place == len(proposed) {
 			withProposed, withMore = proposedGas, moreGas+min(b.Gas(), block.GasLimit+1)
 		}
 		if stopped[b.sender] || b.carriedBytes() > maxBytes || withProposed+withMore > block.GasLimit {
 			stopped[b.sender] = true
 			continue
 		}
-		chosen, maxBytes, proposedGas, moreGas = append(chosen, b.transaction), maxBytes-b.carriedBytes(), withProposed, withMore
+		won, maxBytes, proposedGas, moreGas = append(won, b), maxBytes-b.carriedBytes(), withProposed, withMore
+	}
+	slices.SortStableFunc(won, func(a, b bid) int { return cmp.Compare(a.place, b.place) }) // since the proposed ones are known to work in their order
+	for _, b := range won {
+		chosen = append(chosen, b.transaction)
 	}
 	return chosen
 }

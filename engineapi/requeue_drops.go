@@ -12,7 +12,7 @@ var (
 	errUnderFloor = errors.New("the base fee cannot fall to its bid")
 )
 
-// drops are the removed transactions that one block has found unfit. Each takes its sender's later ones with it.
+// drops are the transactions that one block has found unfit. Each takes its sender's later ones with it.
 type drops struct {
 	first []transaction
 	why   []error

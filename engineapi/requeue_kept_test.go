@@ -29,6 +29,7 @@ type forgetfulPool struct {
 	balance int64
 	refusal error
 	offered []uint64 // nonces
+	emptied int
 }
 
 func (p *forgetfulPool) GetTransactionCount(common.Address, string) hexutil.Uint64 {
@@ -38,6 +39,8 @@ func (p *forgetfulPool) GetTransactionCount(common.Address, string) hexutil.Uint
 func (p *forgetfulPool) GetBalance(common.Address, string) *hexutil.Big {
 	return (*hexutil.Big)(big.NewInt(p.balance))
 }
+
+func (p *forgetfulPool) ClearTxpool() { p.emptied++ }
 
 func (p *forgetfulPool) GetHeaderByNumber(string) any {
 	return map[string]string{"baseFeePerGas": "0xa"}
@@ -61,7 +64,7 @@ func newKeptRig(t *testing.T) *keptRig {
 	var keyErr, err error
 	r.key, keyErr = crypto.GenerateKey()
 	r.Requeue, err = OpenRequeue(RequeueConfig{File: filepath.Join(t.TempDir(), "removed"), Client: rpc.DialInProc(server), Log: slog.New(slog.DiscardHandler)})
-	if err := errors.Join(keyErr, err, server.RegisterName("eth", &r.pool)); err != nil {
+	if err := errors.Join(keyErr, err, server.RegisterName("eth", &r.pool), server.RegisterName("debug", &r.pool)); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(server.Stop)
@@ -242,6 +245,20 @@ func TestANewLeaderIsToldOfEveryDropBeforeItBuilds(t *testing.T) {
 	first, err := r.tellKept(t.Context(), keptCall{Bytes: firstBytes})
 	if err != nil || len(first.Entries) != 2 || first.Entries[0].Nonce != 2 || first.Entries[1].Nonce != 7 {
 		t.Errorf("it gets %d entries, and not the last transaction and the drop: %v", len(first.Entries), err)
+	}
+}
+
+func TestALoneSignersPoolLosesEachDropAtOnceAndKeepsWhatWaits(t *testing.T) {
+	r := newKeptRig(t)
+	r.accept(9)
+	for drops := 1; drops <= 2; drops++ {
+		r.key, _ = crypto.GenerateKey()
+		r.pool.refusal = nil
+		r.accept(0, 1)
+		r.pool.refusal = errors.New(lacksFunds)
+		if r.wantOffered(overdueAfter, 0, 1, 9); r.pool.emptied != drops {
+			t.Errorf("after %d drops the pool has been emptied %d times", drops, r.pool.emptied)
+		}
 	}
 }
 

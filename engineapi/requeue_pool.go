@@ -19,7 +19,9 @@ const (
 	// A transaction that no block has taken after overdueAfter is offered again. One look offers about two blocks' worth at most.
 	tendPeriod, overdueAfter         = 500 * time.Millisecond, 2 * time.Second
 	maxOfferedCount, maxOfferedBytes = 4096, 2 << 20
-	// emptyPeriod keeps a sender from having the pool emptied at every block.
+	// poolSlots is how many transactions geth's pool holds by default.
+	poolSlots = 6144
+	// emptyPeriod keeps a replacement or an expiry from having the pool emptied at every block.
 	emptyPeriod = 10 * time.Second
 )
 
@@ -28,6 +30,7 @@ type poolState struct {
 	writing   sync.RWMutex // is held exclusively while the pool is emptied
 	emptiedAt atomic.Pointer[time.Time]
 	adopted   atomic.Bool // what the pool had at the start
+	isBare    atomic.Bool // it has been emptied, and lacks what no block can take yet
 	tending   sync.Mutex
 	tendAt    time.Time
 }
@@ -130,6 +133,7 @@ func (q *Requeue) emptyPool(ctx context.Context) error {
 		return err
 	}
 	q.pool.emptiedAt.Store(new(time.Now()))
+	q.pool.isBare.Store(true)
 	q.kept.poolChanges(false)
 	return nil
 }
@@ -177,6 +181,13 @@ func (q *Requeue) tend(ctx context.Context, at look) error {
 	} else if err := q.offerOverdue(ctx, at, nonces); err != nil {
 		return err
 	}
+	if q.cfg.Group == nil && q.pool.isBare.Swap(false) { // a lone signer has no other copy that outlasts its restart
+		raws, verdict := q.kept.raws(), func() error { return nil }
+		for _, raw := range raws[:min(len(raws), poolSlots)] {
+			verdict = q.toPoolAgain.add(ctx, poolCall{Transaction: raw})
+		}
+		_ = verdict() // of the last, so that looks do not pile up; the pool may refuse any
+	}
 	return q.markDone(ctx, at)
 }
 
@@ -190,6 +201,7 @@ func (q *Requeue) offerOverdue(ctx context.Context, at look, nonces map[common.A
 	}
 	var offered []*keptEntry
 	var verdicts []func() error
+	var doubted []transaction // may not be paid for
 	bytes := 0
 	for sender, next := range nonces { // in a new order each time, so none is always left out
 		run := q.kept.runFrom(slot{sender, next}, baseFee, max(1, maxOfferedCount-len(offered)))
@@ -200,10 +212,11 @@ func (q *Requeue) offerOverdue(ctx context.Context, at look, nonces map[common.A
 			if len(offered) < maxOfferedCount && bytes < maxOfferedBytes {
 				offered, bytes = append(offered, t), bytes+len(t.raw)
 				verdicts = append(verdicts, q.toPoolAgain.add(ctx, poolCall{Transaction: t.raw}))
+			} else if t.nonce == next {
+				doubted = append(doubted, t.transaction)
 			}
 		}
 	}
-	var doubted []transaction
 	for i, t := range offered {
 		if err := verdicts[i](); says(err, lacksFunds) && t.nonce == nonces[t.sender] {
 			doubted = append(doubted, t.transaction)
@@ -226,7 +239,9 @@ func (q *Requeue) dropUnpaid(ctx context.Context, at look, doubted []transaction
 	doubted = slices.DeleteFunc(doubted, func(t transaction) bool {
 		return t.nonce != nonces[t.sender] || t.Cost().Cmp(balances[t.sender]) <= 0 || q.kept.withHash(t.Hash()) == nil
 	})
-	if err := q.dropKept(dropStamp, doubted); err != nil {
+	if err := q.dropKept(dropStamp, doubted); err != nil || len(doubted) == 0 {
+		return err
+	} else if err := q.emptyPool(ctx); err != nil { // at once, since after a restart the pool may be all that is left
 		return err
 	}
 	for _, t := range doubted {

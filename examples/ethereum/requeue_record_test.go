@@ -280,6 +280,26 @@ func TestLargeTransactionsDoNotCrowdOutOneThatPaysMoreForEachByte(t *testing.T) 
 	}
 }
 
+func TestLargeBidsThatCannotBePaidForWinNoBytes(t *testing.T) {
+	b := newBuilders(t, 1, func(g *core.Genesis) { g.GasLimit = 60_000_000 })[0]
+	const bidders = 9
+	for i := range bidders {
+		b.accept(pay(0, uint64(i), addressOf(funded+i), params.Ether, 1))
+	}
+	b.advance(1)
+	for i := range bidders {
+		b.accept(withData(funded+i, 1, 116_300, 90*params.GWei)) // before the one that drains its sender, so that the pool takes both
+		b.accept(pay(funded+i, 0, payee, params.Ether*99/100, 1))
+	}
+	if b.advance(1); len(b.advance(1)) != 0 {
+		t.Fatal("a bid has been paid")
+	}
+	b.check(b.requeue.Load().Save(t.Context(), 3, 3)) // after which the signer looks at once at all that it keeps
+	paying := withData(1, 0, 50_000, params.GWei)
+	b.accept(paying)
+	b.expectNext(1, paying.Hash())
+}
+
 func TestABlobTransactionInThePoolStopsNoBlock(t *testing.T) {
 	testmark.Slow(t)
 	b := newBuilders(t, 1)[0]

@@ -22,14 +22,15 @@ Once nothing of a saved block waits, a record says so, and replaces it. [The des
 The first fix forgot a drop at a restart, once its blocks were done. Another model, as a tester, then brought the payment back by a power cut that left geth on the old branch (`v-evm/02`), by a member of `695a081f` (`v-evm/03`), and by a geth without `--txpool.nolocals` (`v-evm/04`).
 So the file also keeps the hash of each dropped transaction for good. Only a later acceptance lets that one in again. A start also leaves out the blocks that an old member has kept beside their record.
 A new leader also gets every drop before it builds. At first it got only the latest, and made a payment that had been given up while it was cut off (`v-evm/05`).
+A lone signer that restarts has only its pool. That could still have a payment that had been given up, and lacked what waited behind a gap once it had been emptied (`v-evm/06`). It is now emptied at each drop, and filled again.
 
-All seven scripts pass. That of `v-evm/03` failed in one of twelve runs, on crowded cores and with no logs kept. The old member may have led in it; that is not known.
+All eight scripts pass. That of `v-evm/03` failed in one of twelve runs, on crowded cores and with no logs kept. The old member may have led in it; that is not known.
 
 ## Test
 
 In `examples/ethereum`: `TestADroppedSendersLaterPaymentIsNotMadeThoughThePoolHasItBack`, `TestADropOutlivesItsLeaderThoughTheNextHasMissedIt`, `TestBlocksThatAreDoneLeaveTheFileAndNoMemberBringsThemBack` and `TestRemovedTransactionsAreOfferedHoweverFarFinalityHasPassedThem`.
-In `engineapi`: `TestBlocksThatAnEarlierReleaseHasKeptBesideTheirRecordAreDone` and `TestANewLeaderIsToldOfEveryDropBeforeItBuilds`.
+In `engineapi`: `TestBlocksThatAnEarlierReleaseHasKeptBesideTheirRecordAreDone`, `TestALoneSignersPoolLosesEachDropAtOnceAndKeepsWhatWaits` and `TestANewLeaderIsToldOfEveryDropBeforeItBuilds`.
 
 ## Cost
 
-A block with drops takes two more round trips and a round of fsyncs. The file keeps 32 bytes for good of each removed block that had transactions, and 48 of each dropped transaction. If such a one is sent again, it does not outlast a restart of a lone signer. While a member of `695a081f` leads, it ignores the records.
+A block with drops takes two more round trips and a round of fsyncs. The file keeps 32 bytes for good of each removed block that had transactions, and 48 of each dropped transaction. If such a one is sent again, it does not outlast a restart of a lone signer. A sender who keeps having transactions given up can have the pool emptied at each block, which is then built twice. While a member of `695a081f` leads, it ignores the records.

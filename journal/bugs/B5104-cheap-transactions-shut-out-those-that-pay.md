@@ -10,6 +10,7 @@ A model, as a tester, found `evm/02` and the blob transaction on real processes.
 - K14: eight large transactions filled each block's bytes with a third of its gas target, so the base fee never rose against them.
 - K15: with geth's default `--miner.gasprice`, a low tip got a hash and no block. Without `--txpool.nolocals`, a cancelled payment could come back.
 - `v-evm/01`, in the first fix: free replacements grew to 96% of the room. It is now counted in whole KiB, and reserved.
+- `v-evm/07`, in the first fix too: large bids whose senders had drained their accounts won all of a block's bytes, and then failed. 14 blocks were empty. Balances are now checked first, and the block is chosen again if any fails.
 - A blob transaction that was sent to a signer's own geth failed every build.
 
 ## Cause
@@ -28,7 +29,7 @@ One use of `--txpool.nolocals` remains, and no call shows whether geth has it. W
 ## Test
 
 In `engineapi`: `TestABidThatPaysGetsInThoughCheaperOnesHaveTakenAllThatTheyCan`, `TestTransactionsThatNoBlockCanTakeLeaveRoomForTheOthers`, `TestFreeTransactionsGetNoMoreRoomByComingAtOnce` and `TestAReplacementNeedsNoRoomButMustOutbidWhatIsKept`.
-In `examples/ethereum`: `TestLargeTransactionsDoNotCrowdOutOneThatPaysMoreForEachByte`, `TestATransactionWhoseTipIsUnderTheClientsLowestGetsABlock` and `TestABlobTransactionInThePoolStopsNoBlock`.
+In `examples/ethereum`: `TestLargeBidsThatCannotBePaidForWinNoBytes`, `TestLargeTransactionsDoNotCrowdOutOneThatPaysMoreForEachByte`, `TestATransactionWhoseTipIsUnderTheClientsLowestGetsABlock` and `TestABlobTransactionInThePoolStopsNoBlock`.
 
 ## Cost
 
