@@ -24,15 +24,21 @@ func (r *rig) wantToOpenAt(head *chain.Header) {
 	}
 }
 
+// wantStopAndAdopt fails unless an opening stops at a block, and has the next one adopt that.
+func (r *rig) wantStopAndAdopt(block *chain.Header) {
+	r.Helper()
+	if _, err := r.tryOpen(r.cfg); !names(err, block) {
+		r.Fatal("without a command it has answered", err)
+	}
+	r.cfg.Adopt = block.Hash()
+}
+
 // wantToOpenOnceAdopted is wantToOpenAt for a block that the journal lacks. With no journal, or for a final block, that needs no command.
 func (r *rig) wantToOpenOnceAdopted(head *chain.Header) {
 	r.Helper()
 	if (r.inGroup || !r.cfg.NoJournal) && r.node.final < head.Height {
 		r.check(r.Close())
-		if _, err := r.tryOpen(r.cfg); !names(err, head) {
-			r.Fatal("without a command it has answered", err)
-		}
-		r.cfg.Adopt = head.Hash()
+		r.wantStopAndAdopt(head)
 		r.open()
 	}
 	r.wantToOpenAt(head)
@@ -177,7 +183,9 @@ func TestOpenSaysWhatToDoWithAStateWhoseFinalBlocksAreLost(t *testing.T) {
 		if _, err := r.tryOpen(r.cfg); err == nil || !strings.Contains(err.Error(), "remove "+r.cfg.Dir) {
 			r.Fatal(err)
 		}
-		r.node.blocks, r.cfg.Adopt = all, last(all).Header.Hash() // a member's journal has begun at block 1
+		if r.node.blocks = all; r.inGroup { // whose journal has begun at block 1
+			r.wantStopAndAdopt(last(all).Header)
+		}
 		r.open()
 	})
 }

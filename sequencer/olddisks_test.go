@@ -92,6 +92,7 @@ func TestADeposedLeadersBlockThatCommitsAfterAReleaseIsDroppedUnpublished(t *tes
 			g.check(m.journal.Commit(journal.Entry{After: m.journal.State().End, Blocks: []*chain.Block{stale}}))
 		}
 		synctest.Wait()
+		g.wantStopBeside(b, tip.Header)
 		g.check(g.tryToAdopt(b, tip.Header))
 		g.elect(b)
 		if next := b.seal(1); next.ParentRef() != tip.Header.Ref() {

@@ -92,7 +92,7 @@ func TestAJournalOfAnotherBranchDoesNotStandInForANodesHeaders(t *testing.T) {
 		r.state = atFork
 		r.sealBlocks(5)
 		r.cfg.FS, r.cfg.Node, r.node.final = old, rebuiltNode{prunedNode{r.node}}, 4
-		r.cfg.Adopt = r.Head().Hash()
+		r.wantStopAndAdopt(r.Head())
 		if _, err := r.tryOpen(r.cfg); !errors.Is(err, api.ErrPruned) {
 			r.Fatal(err)
 		}
@@ -123,10 +123,11 @@ func TestASequencerOpensAfterItsJournalFailedBelowAHeightThatWasCalledFinal(t *t
 		if r.inGroup { // a majority had saved it before the journal failed
 			last = r.Head()
 			synctest.Wait() // for the node to have it, since this member has no log to get it from again
-			r.cfg.Adopt = last.Hash()
 		}
 		r.check(r.Close())
-		full = false
+		if full = false; r.inGroup {
+			r.wantStopAndAdopt(last)
+		}
 		r.wantToCarryOnFrom(last)
 	})
 }
@@ -186,5 +187,32 @@ func TestALoneSignerThatStaysOpenSaysWhenItsJournalHasFailed(t *testing.T) {
 		full = false
 		m.reopen()
 		m.seal(1)
+	})
+}
+
+func TestALoneSignersUnwindHoldsThoughItsStateFailsToFollow(t *testing.T) {
+	withGroup(t, false, func(g *fakeGroup, m, _, _ *fakeMember) {
+		var full atomic.Bool
+		m.cfg.FS = errorfs.Wrap(m.cfg.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if full.Load() && strings.HasPrefix(op.Path, "state") && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		m.goAlone()
+		fork := m.seal(1)
+		m.seal(2)
+		g.check(m.SaveState())
+		full.Store(true)
+		g.check(m.Unwind(fork))
+		if err := m.Lead(g.Context()); !errors.Is(err, sequencer.ErrMustReopen) {
+			g.Fatal("Lead returned", err)
+		}
+		full.Store(false)
+		_ = m.Close() // which repeats the error
+		m.open()
+		if next := m.seal(1); next.ParentRef() != fork.Ref() {
+			g.Error("it has built on block", next.ParentRef())
+		}
 	})
 }

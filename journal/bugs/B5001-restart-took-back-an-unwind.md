@@ -16,7 +16,7 @@ That step is deleted, and so is the block that `tessel-signer` signed at once to
 
 ## Test
 
-`sequencer.TestNoRestartTakesBackAnUnwind`, and the random test of [B5000](B5000-signers-left-their-blocks.md).
+`sequencer.TestNoRestartTakesBackAnUnwind`, `TestALoneSignersUnwindHoldsThoughItsStateFailsToFollow`, and the random test of [B5000](B5000-signers-left-their-blocks.md).
 
 ## Cost
 
