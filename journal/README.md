@@ -25,6 +25,9 @@ One file for each key decision: the problem, the options with their numbers, the
 | [signing-rules.md](signing-rules.md) | Why each block outweighs, how finality is settled in the journal, what an operator may overrule, and how a group takes up new kinds of entry |
 | [slow-leaders.md](slow-leaders.md) | Why a busy leader's commits queued, and the one rule by which the lead passes to a better member |
 | [commit-or-leave.md](commit-or-leave.md) | Why a leader that commits nothing resigns, and how the members share the limit |
+| [signers-only-extend.md](signers-only-extend.md) | Why signers stop at every block that their journal lacks, and how `adopt` moves the tip |
+| [doubting-a-former-key.md](doubting-a-former-key.md) | What a new finality key leaves of the old key's headers and download, and the options that lost |
+| [kept-is-the-record.md](kept-is-the-record.md) | Why the signers' own list, and not geth's pool, decides what waits and what is dropped |
 | [standbys-release.md](standbys-release.md) | Why a standby of three publishes a block before its far leader can, and why that is safe |
 | [nearest-leader.md](nearest-leader.md) | How the lead first returned to a near member. **Replaced** by [slow-leaders](slow-leaders.md) |
 | [one-signer.md](one-signer.md) | A lone signer as a group of one, and what still sets it apart |
@@ -198,6 +201,8 @@ One file for each key decision: the problem, the options with their numbers, the
 | [restored-tests.md](restored-tests.md) | What became of the tests that had been weakened, and of the pages that disagreed |
 | [trial-of-the-judges.md](trial-of-the-judges.md) | How far the judges excuse a long refusal or an old date, and what a slow disk does to them |
 | [trial-of-recovery.md](trial-of-recovery.md) | Faults amid repairs on real nodes, what the matrix missed, and tests for three rules |
+| [trials-of-the-rules.md](trials-of-the-rules.md) | Independent trials of the release and of the fixes from B5000: what held, what was not tried, and the leads |
+| [hung-start.md](hung-start.md) | A try at the start that hung: 1,700 power cuts did not repeat it |
 | [trial-of-the-fixes.md](trial-of-the-fixes.md) | A second reading of the testers' fixes and changed tests, and the doubts that are left |
 | [bounds-on-open-stalls.md](bounds-on-open-stalls.md) | How far each simulated scenario that may fail is allowed to |
 | [review-of-tests-since-3a3940b7.md](review-of-tests-since-3a3940b7.md) | Whether each test that changed with the fixes is as strict as before |

@@ -11,7 +11,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
-| [B4441](bugs/B4441-revocation-without-a-certificate.md) | If a thief of the sequencer's key builds on blocks that the signers had unwound, and they then restart, a forced revocation that has no certificate keeps those blocks and loses the ones that had replaced them. Follow [the runbook](../docs/keys.md#revoke-a-stolen-key), whose record has one. | open | P90 |
+| [B5600](bugs/B5600-a-thin-link-passed-for-withholding.md) | On a downlink of about 150 kbit/s or less, a node that fetches large blocks of a heavier chain can answer from its old head meanwhile. | partly open | 3: P25 |
 
 **These stop the chain or finality.**
 
@@ -49,6 +49,11 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B4074](bugs/B4074-a-thin-link-wins-a-trial-of-tcp.md) | A node with only 1.5 times the chain's rate, among peers that hold answers back, can move most of its peers to TCP for no gain, and is then up to 20 s behind for minutes. A wider link should avoid it. | open | 5: P42 |
 | [B4280](bugs/B4280-runs-outlast-thin-uplinks.md) | If a run of large blocks takes every node's uplink 8 s, nodes fall about 13 s behind, some twice that, and refuse queries, and then recover. Size the uplinks for the runs, and not for the mean. | open | 5: P42 |
 | [B4281](bugs/B4281-site-of-ten-falls-behind.md) | With blocks of 500 KB, ten nodes behind a link of 5.5 times the chain's rate can go live, and then fall over 100 s behind together. A wider link should avoid it. | open | 5: P42 |
+| [B5416](bugs/B5416-extra-blocks-keep-a-download-waiting.md) | On a tight disk a skip can pause for room that the node's own extra blocks take. It says so, and goes on once space is freed or the node is restarted. | open | 5: P41 |
+| [B5603](bugs/B5603-a-cold-node-falls-behind-the-peak.md) | At the chain's peak, a node whose state does not fit in memory falls seconds behind if half of its CPU is withheld. After a minute away it needs about 100 s to catch up, not 45. | open | 5: P42 |
+| [B5604](bugs/B5604-a-reorg-is-slow-where-cpu-is-short.md) | Nodes with little CPU to spare need up to a minute to follow a reorg of 20 full blocks, not 10 s, and a herd that rejoins through one needs up to two. | open | 5: P47 |
+| [B5606](bugs/B5606-one-honest-peer-stays-seconds-behind.md) | A node with one honest peer on a narrow path, and 60 liars, now and then stays 4 to 6 s behind after it has caught up. | open | 5: P42 |
+| [B5607](bugs/B5607-a-thin-newcomer-drops-chunks-of-state.md) | On a link of about 120 kbit/s, a new node with a checkpoint may not get even a small state in seven minutes. Without a checkpoint, or on twice the link, it arrives. | open | 5: P41, P42 |
 
 **These pass a bound, refuse without need, or break a lesser promise.**
 
@@ -65,6 +70,17 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B3930](bugs/B3930-reorg-below-a-synced-state.md) | After `--client-sync`, a reorg that goes over 64 blocks below the head that geth was given leaves it stuck, until its data is deleted. Reads are refused meanwhile. | open | docs/execution-clients.md |
 | [B3971](bugs/B3971-streamed-block-waits-for-two-leaders.md) | With streaming, if a leader and its successor are lost a second apart at the peak, a block can be about 3 s late at every node. Whole blocks, the default, stayed under 2 s. | open | results/simulated.md |
 | [B4036](bugs/B4036-newcomers-starve-behind-a-cap.md) | If their subscriptions to new blocks take all of the cap, little is left for the old blocks that they need first. | open | docs/operating.md |
+| [B5312](bugs/B5312-liars-that-name-a-record.md) | Its forged headers are excused for as long as it keeps dialling again, and a liar that the node dials can make `doctor` report `old-genesis`. No answer changes. | open | P51 |
+| [B5412](bugs/B5412-memory-is-given-back-late.md) | A node with a state of over 10 GB gives no memory back amid a reorg or a window of replay, so a program that grows quickly beside it can have it killed. Setting `--memory` avoids that. | partly open | P48 |
+| [B5418](bugs/B5418-garbled-sectors-spoil-both-records.md) | On a disk that garbles the sectors which it is writing when the power fails, a node can lose its head record, and then waits for a fresh block even with `--allow-stale-start`. It gives no wrong answer. | open | 2: P16 |
+| [B5510](bugs/B5510-stop-cuts-large-replies.md) | Behind a balancer, a restart or a kill of a node cuts a large reply that a slow client is still reading. Ask again. | open | P114 |
+| [B5511](bugs/B5511-pause-amid-an-undo.md) | If a node refuses queries for 15 s while it sends an `undo` of several pages, the subscriber is cut off and never gets it. Resume with `after`. | open | P78 |
+| [B5512](bugs/B5512-greedy-address-starves-a-subscriber.md) | An address with hundreds of subscriptions to old blocks of very many writes can keep another's subscriber from regaining the tip after a reorg. Limit connections at a proxy. | open | docs/rpc.md |
+| [B5514](bugs/B5514-retired-key-looks-like-a-lie.md) | After a rotation, both verifiers refuse an honest node's block of the old key with the error that means a lie. Ask for such a block by hash. | open | P62 |
+| [B5515](bugs/B5515-costly-calls-collapse.md) | With more callers of proofs at `finalized` than a node can serve, it answers about a tenth of what it could. Limit concurrent calls at a proxy. | open | docs/rpc.md |
+| [B5516](bugs/B5516-signer-checks-for-no-room.md) | A signer whose state is damaged builds another beside it without checking for room, and fails if the disk fills. Free some disk, and start it again. | open | 2: P13 |
+| [B5602](bugs/B5602-a-slow-disk-makes-a-refusal-endless.md) | While its commits take seconds and new blocks keep coming, a node that has heard of a heavier chain which nobody supplies refuses queries for as long as that lasts. | open | 3: P25, P26 |
+| [B5605](bugs/B5605-a-mild-udp-policer-is-never-left.md) | Behind a policer that allows UDP only a little more than the chain needs, a node stays one to three seconds late, though TCP would be on time. `doctor` may not say why. | open | 5: P42 |
 
 <!-- end of generated text -->
 
@@ -72,11 +88,10 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 Those that could have lost data or answered wrongly [have been tried](fates.md#sightings-that-were-settled-later). By reading, the rest cost only time or memory.
 
-- Among 1,000 real nodes, one whose machine lost half of its CPU [still refused queries](proof-on-many-machines.md#1000-nodes) 12 s after its last block data. That is allowed if its own processor was the cause, which is likely and not shown.
-- One start of a node after a power cut [hung for 40 s](trial-of-sending-ahead.md), in about 400. No log was kept.
+- [The latest trials](trials-of-the-rules.md#leads) left leads that nobody has tried. Some of those could lose data or answer wrongly.
+- One start of a node after a power cut [hung for 40 s](trial-of-sending-ahead.md), in about 400 (K17). [1,700 more](hung-start.md) did not repeat it.
 - On seed 81, `fast-day` often misses its limit of 700 ms just after the failover. Two draws gave 747 and 772 ms, and with B3760's fix 672 and 786. So that bug is not the cause, which has not been traced.
 - Some alarms of [the last checks of every promise](last-check.md) were put down to load or to the rig only by inference.
-- With commits of seconds on a running chain, one withheld header kept a node refusing for all of the 30 s that were watched. Its own disk holds the refusal's clock, so that may have no end.
 - At a load of 300 on 32 cores, `p2p.TestFloodingPeersShareOneRateOfControlMessages` failed once under the race detector, and the jobs `tip` and `stale-tail` once each. All three were starved: the flood never reached the rate, a call met its limit of time, and a replay of 3 CPU seconds took 16 s. None allows for that.
 - A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. `Close` waits without a limit for the disk. A write that fails during it was suspected, but 300 such stops all ended (`TestCloseReturnsThoughAWriteFailsMeanwhile`). A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
 - In one catch-up amid a stall of 1.8 million blocks, a node of 32 MiB slowed from 4,200 blocks a second to 400.

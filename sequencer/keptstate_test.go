@@ -100,3 +100,28 @@ func TestASignerTakesBackAStateWhoseReadErrorsHavePassedAtAnyPowerCut(t *testing
 		r.sealBlocks(1)
 	})
 }
+
+func TestASignerBeginsNoSecondStateOnADiskWithNoRoom(t *testing.T) {
+	testmark.KnownBug(t, "B5516")
+	s := newTwoSites(t).statelessSigner(node.Config{})
+	s.dir = "state"
+	s.restart()
+	s.node.gap = s.write(5).Height // so that it fetches the state
+	s.write(1)
+	s.forget()
+	if err := s.Close(); err != nil {
+		t.Fatal(err)
+	}
+	names, _ := s.fs.List(s.dir)
+	for _, name := range names {
+		if statedb.IsOwnFile(name) && !strings.HasSuffix(name, ".values") && !strings.HasSuffix(name, ".extents") {
+			_ = s.fs.Remove(s.dir + "/" + name)
+		}
+	}
+	chunks := 0
+	s.node.onChunk = func() { chunks++ }
+	s.Sequencer, s.fs = nil, &sizedDisk{FS: s.fs}
+	if s.restart(); chunks > 0 {
+		t.Errorf("it has fetched %d chunks onto a disk that has no room", chunks)
+	}
+}

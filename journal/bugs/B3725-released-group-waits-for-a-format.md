@@ -14,6 +14,7 @@ An empty directory has format 1, which rose only once every member had answered.
 ## Fix
 
 The operator has said that the missing members stay off, so each released member leaves them out. One of `28fb20fa` that comes back is refused until it is upgraded.
+A model, as a reviewer, listed that as K25, since a new kind of entry must wait for every member. It is not counted as a bug: a release gives the missing members up, and the runbook has their directories emptied.
 
 ## Tests
 

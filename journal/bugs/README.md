@@ -857,6 +857,90 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4400](B4400-thief-revived-unwound-blocks.md) | A thief brought back blocks that an Unwind had left, and restarted signers settled them | fixed |
 | [B4401](B4401-revocation-needed-a-hidden-hash.md) | A revocation needed a hash that no command gave | fixed |
 | [B4440](B4440-devnets-of-one-millisecond.md) | Tests that started two devnets in one millisecond failed | fixed |
-| [B4441](B4441-revocation-without-a-certificate.md) | A revocation without a certificate keeps the branch that the thief chose | open |
+| [B4441](B4441-revocation-without-a-certificate.md) | A revocation without a certificate keeps the branch that the thief chose | fixed |
+| [B5000](B5000-signers-left-their-blocks.md) | Signers left their confirmed blocks for another signer's branch, or built on it | fixed |
+| [B5001](B5001-restart-took-back-an-unwind.md) | A lone signer's restart took back an `Unwind` that had succeeded | fixed |
+| [B5002](B5002-lone-signer-took-no-command.md) | A lone signer took no command when it most needed one, or exited at a proxy's 503 | fixed |
+| [B5003](B5003-watcher-with-a-wrong-key.md) | A watcher with the wrong key settled blocks that it could not certify | fixed |
+| [B5004](B5004-lost-block-could-not-be-overruled.md) | A block that the signers had carried on from, and every node had lost, could not be overruled | fixed |
+| [B5005](B5005-overrule-on-one-nodes-word.md) | `overrule` gave up valid blocks on the word of one node, and was advised for the group's own block | fixed |
+| [B5006](B5006-watcher-with-an-old-dir.md) | A watcher with an old `Dir` stopped at a node that had begun from a later checkpoint | fixed |
+| [B5007](B5007-records-certificate-was-ignored.md) | Signers stayed stopped after a revocation whose certificate was of the unchanged finality key | fixed |
+| [B5008](B5008-no-journal-settled-anything.md) | A signer with `NoJournal` settled whatever blocks its node had at its start | fixed |
+| [B5009](B5009-new-signer-asked-for-a-retired-key.md) | A new signer asked for a retired key, and printed keys as raw bytes | fixed |
+| [B5010](B5010-new-rules-keys-failed-the-status.md) | A group's status failed as soon as one member had the file with new rules keys | fixed |
+| [B5100](B5100-a-block-waited-for-the-pools.md) | One odd transaction, or a large pool, stopped the chain at a change of leader | fixed |
+| [B5101](B5101-copies-were-counted-that-nobody-held.md) | Transactions with hashes were lost, since members that lacked them were counted | fixed |
+| [B5102](B5102-dropped-transactions-came-back.md) | Dropped payments were made later, and removed ones were forgotten unoffered | fixed |
+| [B5103](B5103-work-after-an-unwind-began-again.md) | After an unwind the chain stalled for a minute, or for good | fixed |
+| [B5104](B5104-cheap-transactions-shut-out-those-that-pay.md) | Cheap or large transactions shut out those that paid, and geth's settings decided which got a block | fixed |
+| [B5105](B5105-a-slow-subscriber-held-up-geth.md) | One slow subscriber kept geth behind, and a refused poll emptied a filter | fixed |
+| [B5106](B5106-getlogs-left-out-a-block.md) | `eth_getLogs` now and then left out a final block's logs | fixed |
+| [B5107](B5107-ready-while-reads-failed.md) | Programs said that they were ready while a client that they needed was wrong or down | fixed |
+| [B5108](B5108-a-clean-stop-cut-waiting-calls.md) | A clean stop of `tessel-engine` cut the calls that awaited receipts | fixed |
+| [B5109](B5109-slow-callers-held-the-inbox.md) | Sixteen slow callers held up all large transactions, and an inbox took any number of connections | fixed |
+| [B5110](B5110-errors-and-bodies-were-misread.md) | A rate limit made signers unwind too far, and the watcher passed bodies that geth refuses | fixed |
+| [B5111](B5111-a-power-cut-mixed-two-branches-in-geth.md) | A power cut soon after an unwind broke every geth | fixed |
+| [B5300](B5300-a-running-node-followed-a-retired-key.md) | A running node that had `finalHeight` still followed the retired key | fixed |
+| [B5301](B5301-answers-from-a-revoked-key.md) | After a revocation a node still gave the thief's values and headers | fixed |
+| [B5302](B5302-an-older-file-undid-a-revocation.md) | An older genesis file undid a revocation, once the rules keys had been replaced | fixed |
+| [B5303](B5303-a-record-amid-a-skip-dropped-the-head.md) | A record amid a skip took the head, the finalized block and the base back to 0 | fixed |
+| [B5304](B5304-a-record-stopped-a-piped-snapshot.md) | A rules record stopped an archive that loaded its state from a pipe | fixed |
+| [B5305](B5305-one-mistaken-record-stopped-every-node.md) | One mistaken record, without force, halted or silenced every node | fixed |
+| [B5306](B5306-keys-of-small-order.md) | Anybody could sign for a key of small order, such as 32 zeros | fixed |
+| [B5307](B5307-a-new-finality-key-threw-away-a-download.md) | A routine change of the finality key threw away a saved download and headers | fixed |
+| [B5308](B5308-exports-of-a-former-finality-key.md) | A change of the finality key made every earlier export unusable | fixed |
+| [B5309](B5309-rules-url-outside-allow-net.md) | `--rules URL` connected outside `--allow-net` | fixed |
+| [B5310](B5310-old-genesis-after-a-planned-rotation.md) | After a planned rotation, nodes with the right file reported `old-genesis` | fixed |
+| [B5311](B5311-a-damaged-state-awaited-a-void-head.md) | A state without its undo history waited for a void head to become final | fixed |
+| [B5312](B5312-liars-that-name-a-record.md) | A peer that names a rules record and never sends it is never muted | open |
+| [B5313](B5313-time-asleep-did-not-count.md) | A machine that had been suspended answered as fresh after it woke | fixed |
+| [B5314](B5314-max-final-age-began-anew.md) | Under a clock that was behind, each restart began `maxFinalAge` anew | fixed |
+| [B5315](B5315-block-zero-as-latest.md) | A node that had lost its final header gave block 0 as `latest` and `finalized` | fixed |
+| [B5316](B5316-a-late-block-passed-for-new.md) | With the signer's clock ahead of a node's, a block that came late passed for new | fixed |
+| [B5317](B5317-a-wrong-date-made-finality-old.md) | One clock that was a day wrong made every node stale by `maxFinalAge` | fixed |
+| [B5400](B5400-ceiling-below-the-head.md) | A restart took back the head after a certificate had overtaken a reorg | fixed |
+| [B5401](B5401-start-waits-for-a-quiet-moment.md) | A start never ended while certificates came as fast as commits | fixed |
+| [B5402](B5402-log-that-is-put-back.md) | A log of blocks that was put back was deleted, or never read | fixed |
+| [B5403](B5403-reset-passes-a-running-node.md) | `db reset` deleted the state of a running node whose `LOCK` was gone | fixed |
+| [B5404](B5404-new-state-deletes-other-files.md) | A new state deleted an operator's files in `state/` | fixed |
+| [B5405](B5405-import-turns-state-history-on.md) | An import turned `--state-history` on for good | fixed |
+| [B5406](B5406-config-ignores-rules.md) | `tessel config` did not read `--rules` | fixed |
+| [B5407](B5407-damaged-rules-copy-unreported.md) | A damaged copy of the rules record went unreported | fixed |
+| [B5408](B5408-full-volume-cannot-be-pruned.md) | A node that had filled its volume could not prune its way out | fixed |
+| [B5409](B5409-patch-amid-a-reorg-passes-the-bound.md) | A patch amid a reorg took a node past its memory bound | fixed |
+| [B5410](B5410-reorgs-pile-up-in-the-feed.md) | Deep reorgs piled up in the feed, with no subscriber | fixed |
+| [B5411](B5411-pruning-amid-a-salvage.md) | Pruning amid a salvage deleted blocks that a restart needs | fixed |
+| [B5412](B5412-memory-is-given-back-late.md) | A node gives memory back late when its default budget falls | partly open |
+| [B5413](B5413-import-ignores-memory.md) | `tessel db import` ignored `--memory` and a container's limit | fixed |
+| [B5414](B5414-export-below-a-skip.md) | An export left out the blocks below a skip, and did not say so | fixed |
+| [B5416](B5416-extra-blocks-keep-a-download-waiting.md) | Extra blocks do not give way to a download that has run out of room | open |
+| [B5417](B5417-sample-repeats-saved-parts.md) | After a restart amid a skip, a sample asked for saved parts again | fixed |
+| [B5418](B5418-garbled-sectors-spoil-both-records.md) | One power cut can spoil both copies of the head record | open |
+| [B5500](B5500-leader-without-progress.md) | A leader that could not commit kept the lead | fixed |
+| [B5501](B5501-member-behind.md) | A member that was behind never caught up, and filled its own disk or the leader's | fixed |
+| [B5502](B5502-old-decisions.md) | A backup that was copied over one member let an Unwind pass the settled block | fixed |
+| [B5503](B5503-lost-journal-file.md) | One lost file of one member's journal stopped finality, and was blamed on a thief | fixed |
+| [B5504](B5504-failing-leaders-look-healthy.md) | A group whose leaders kept failing looked healthy, and a member with a hung key was offered the lead again | fixed |
+| [B5505](B5505-record-revives-a-key.md) | A true rules record made the verifiers believe a key that their genesis file had retired | fixed |
+| [B5506](B5506-forwarding-under-faults.md) | A node forwarded to a hung or replaced signer for good, and misreported two outcomes | fixed |
+| [B5507](B5507-calls-misled-at-a-nodes-start-and-stop.md) | A stopping node called a public block rejected, and a starting one raised no alert | fixed |
+| [B5508](B5508-scans-and-followers-give-up.md) | A scan and a `Follower` gave up too soon, and a scan's page too late | fixed |
+| [B5509](B5509-haproxy-fails-large-calls.md) | Behind the shipped HAProxy file, a call of over 128 KiB failed whenever a node restarted | fixed |
+| [B5510](B5510-stop-cuts-large-replies.md) | A restart cuts a large reply to a slow client | open |
+| [B5511](B5511-pause-amid-an-undo.md) | A refusal of 15 s amid an undo ends the subscription | open |
+| [B5512](B5512-greedy-address-starves-a-subscriber.md) | One address that reads old blocks keeps another's subscriber behind | open |
+| [B5513](B5513-follower-goes-back-to-a-stale-node.md) | A `Follower` left the true chain for a stale node's dead branch | fixed |
+| [B5514](B5514-retired-key-looks-like-a-lie.md) | After a rotation, the verifiers call honest nodes liars | open |
+| [B5515](B5515-costly-calls-collapse.md) | Under a crowd of costly calls, a node answers next to none | open |
+| [B5516](B5516-signer-checks-for-no-room.md) | A signer checks for no room before it replaces its state | open |
+| [B5600](B5600-a-thin-link-passed-for-withholding.md) | On a thin link a node answered from a branch that the chain had left, though no peer withheld | partly open |
+| [B5601](B5601-a-stepped-clock-left-the-tip-stale.md) | After its clock was set forward, a node took its tip for stale for 16 times the step | fixed |
+| [B5602](B5602-a-slow-disk-makes-a-refusal-endless.md) | On a very slow disk, one withheld chain keeps a node refusing without end | open |
+| [B5603](B5603-a-cold-node-falls-behind-the-peak.md) | A cold node that loses half of its CPU falls ever further behind the peak | open |
+| [B5604](B5604-a-reorg-is-slow-where-cpu-is-short.md) | Where CPU is short, the brief's failures take many times their limits | open |
+| [B5605](B5605-a-mild-udp-policer-is-never-left.md) | A UDP policer a little above the chain's rate is never left | open |
+| [B5606](B5606-one-honest-peer-stays-seconds-behind.md) | Among Sybils, a node that has caught up from one honest peer can stay seconds behind | open |
+| [B5607](B5607-a-thin-newcomer-drops-chunks-of-state.md) | A new node with a checkpoint, on a thin link, throws away whole chunks of state | open |
 
 <!-- end of generated text -->

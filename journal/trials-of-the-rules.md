@@ -1,0 +1,51 @@
+# Trials of `695a081f`, and of the fixes from B5000
+
+Each trial was by a model, as a tester, that had written none of the code. It ran the unchanged programs as real processes for 30 to 55 minutes, on three or four cores of a machine with a load of about 100. Their scripts are not kept.
+A find repeated, and passed with its trigger left out. Each has [a page](bugs/README.md).
+
+## What was tried
+
+| Part | Code | Finds | What held |
+|---|---|---|---|
+| Clients and connectors | the release | 9 | 31,767 forwarded transactions under faults, five storms of mirrors and verifiers, and 8,500 reads from a lying server |
+| A group of `tessel-signer`, by the runbooks | the release | 6 | five storms with power cuts, restores, replacements and new keys, over 32,000 transactions |
+| The node, against the list of promises | the release | 5, and K4 | 238,000 messages of lying peers, and one recorded storm with 75 faults. 124 promises that no tester had exercised still were not |
+| The signers' new rules | the fixes | 2 | 129 faults of a group and 23 of a lone signer, with upgrades from the release, 12 restores and 15 overruled thefts |
+| Kept transactions, and `tessel-engine` | the fixes | 7 | three storms of 30,684 transactions. None had a drop, or ran on the last two fixes |
+
+The testers of the fixes also read the tests that those had replaced. They found the successors as strict, but for small gaps. One is left among the signers': no test bounds for how long a leader signs on a branch that finality has ruled out.
+
+## Leads
+
+All are by reading, unless they say otherwise.
+
+**Signers**
+
+- A lone signer that loses the file of an `Unwind`, with only `Decisions` after it, takes that back. So may a member that loses it at the stop which upgrades it, if no other member is upgraded yet.
+- A member that restarts while the leader cannot send may wait for that leader's uncommitted entry, so that a resignation elects nobody else.
+- After `adopt` and before the move, a leader of `695a081f` with a lagging node may build on the old tip.
+- The status said "no problem" with a member 60 to 90 blocks behind, and its log advised emptying the engine (seen).
+- `group release` takes its term from the date. It has not been tried under a clock that is behind.
+- Not tried: a restore beside a thief's rival on real nodes, `adopt` among five, `StayOpen` under disk faults, and wrong clocks at real signers.
+
+**Ethereum**
+
+- With `--from`, a member whose client is stuck on an old, longer branch unwinds the others' blocks when it leads. A watcher may see a shorter final branch first, and exit with 78.
+- A forced record saves removed transactions only from each member's geth. If all lack those blocks just then, they are lost.
+- An unwind whose blocks cannot reach a majority in time is refused, and each retry has more to send. Each new leader downloads every member's whole list again.
+- A drop that a leader has saved and not shared is made again by the next, which would end what its sender has had accepted in between.
+- A standby whose geth answers from an unwound branch may forget a copy as spent, since only heights are compared.
+- On starved cores a wallet had the receipt of its funding, and its next payment was rejected for lack of funds (seen once).
+- Not tried on the fixes: `--from`, blob and EIP-7702 transactions, slow or full disks, and the inbox's limits.
+
+**Clients**
+
+- A later record with a lower `finalHeight` makes a retired key good again for a verifier.
+- `client.SendTransaction` takes `{"result":false}` for success. A sequencer's error with an unknown code, such as one for a timeout, becomes a rejection.
+- A node logs 200 bytes of a URL's error page, which may echo a secret in its path. The shipped nginx file keeps a stale node in turn.
+
+**The node**
+
+- `tessel_submitBlock` once succeeded for a block above a fork that finality had ruled out, at a node that probably could not link it (seen).
+- A thin newcomer once imported 3.3 MB of a state of 1.87 MB (seen).
+- Bans are saved, and idle connections timed, by the wall clock.
