@@ -1,6 +1,7 @@
 package engineapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -76,7 +77,7 @@ func (p *Proxy) avoidIndex(ctx context.Context, c call, held *hold) *answer {
 		return &answer{err: err}
 	}
 	last := first
-	if span.FromBlock != nil || span.ToBlock != nil {
+	if latest := new(rpc.LatestBlockNumber); *cmp.Or(span.FromBlock, latest) != *cmp.Or(span.ToBlock, latest) { // or else the tag could move in between
 		last, err = p.headerAt(ctx, span.ToBlock)
 	}
 	switch {

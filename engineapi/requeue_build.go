@@ -35,7 +35,11 @@ func (q *Requeue) build(ctx context.Context, t *trial, otherwise uint64, maxByte
 			return built, err
 		}
 	}
-	q.keepPools(waiting)
+	if q.keepPools(waiting); !q.pool.isRemote {
+		if err := q.emptyStalePool(ctx); err != nil {
+			return nil, err
+		}
+	}
 	defer q.tendSoon(waiting)
 	t.attributes.Timestamp = otherwise
 	return q.buildWaiting(ctx, t, maxBytes)

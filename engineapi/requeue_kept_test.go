@@ -103,7 +103,7 @@ func TestAnAcceptedTransactionIsOfferedAgainUntilItsNonceIsSpent(t *testing.T) {
 	r.wantOffered(overdueAfter, 1, 2)
 	r.wantOffered(overdueAfter, 1, 2)
 	r.pool.next = 3
-	if r.wantOffered(overdueAfter); len(r.kept.raws()) != 0 {
+	if r.wantOffered(overdueAfter); r.kept.usedKiB() != 0 {
 		t.Fatal("spent transactions still take room")
 	}
 }
@@ -116,7 +116,7 @@ func TestATransactionIsGivenUpWhenItCannotBePaidForOrHasWaitedTooLong(t *testing
 		t.Fatal("it was given up on the word of a pool that is behind the state")
 	}
 	r.pool.balance = 9
-	if r.wantOffered(overdueAfter, 0, 1); len(r.kept.raws()) != 0 {
+	if r.wantOffered(overdueAfter, 0, 1); r.kept.usedKiB() != 0 {
 		t.Fatalf("%d are kept", len(r.kept.raws()))
 	}
 	r.pool.refusal = nil
@@ -124,7 +124,7 @@ func TestATransactionIsGivenUpWhenItCannotBePaidForOrHasWaitedTooLong(t *testing
 	if r.wantOffered(keptFor - time.Hour); len(r.kept.raws()) != 1 {
 		t.Fatal("one behind a gap is not kept")
 	}
-	if r.wantOffered(keptFor + time.Second); len(r.kept.raws()) != 0 {
+	if r.wantOffered(keptFor + time.Second); r.kept.usedKiB() != 0 {
 		t.Fatal("it is kept for ever")
 	}
 }
@@ -250,6 +250,7 @@ func TestANewLeaderIsToldOfEveryDropBeforeItBuilds(t *testing.T) {
 
 func TestALoneSignersPoolLosesEachDropAtOnceAndKeepsWhatWaits(t *testing.T) {
 	r := newKeptRig(t)
+	r.Requeue.pool.isRemote = true
 	r.accept(9)
 	for drops := 1; drops <= 2; drops++ {
 		r.key, _ = crypto.GenerateKey()
@@ -262,11 +263,34 @@ func TestALoneSignersPoolLosesEachDropAtOnceAndKeepsWhatWaits(t *testing.T) {
 	}
 }
 
+func TestThePoolOfAClientInThisProcessIsEmptiedOnlyWithinBuild(t *testing.T) {
+	r := newKeptRig(t)
+	r.accept(0)
+	r.pool.refusal = errors.New(lacksFunds)
+	r.wantOffered(overdueAfter, 0)
+	if r.wantOffered(overdueAfter); r.pool.emptied != 0 {
+		t.Error("it was emptied in the background, which can hang the caller's TxPool.Sync")
+	}
+}
+
+func TestAWaitingTransactionThatWasGivenUpStaysOutAfterARestartThoughThePoolHasItBack(t *testing.T) {
+	testmark.KnownBug(t, "B5112")
+	r := newKeptRig(t)
+	r.accept(0, 1)
+	later := r.kept.raws()[1:]
+	r.pool.refusal = errors.New(lacksFunds)
+	r.wantOffered(overdueAfter, 0, 1)
+	restarted, err := OpenRequeue(r.cfg)
+	if check(t, err); len(restarted.vet(later)) != 0 {
+		t.Error("a block may take it")
+	}
+}
+
 func TestAFullPoolIsNoVerdictOnATransaction(t *testing.T) {
 	r := newKeptRig(t)
 	for _, words := range append(poolIsFull, outbid) {
 		r.pool.refusal = errors.New(words)
-		if err := r.send(0, 10, 0); err == nil || errors.Is(err, api.ErrNotLive) == (words == outbid) || len(r.kept.raws()) != 0 {
+		if err := r.send(0, 10, 0); err == nil || errors.Is(err, api.ErrNotLive) == (words == outbid) || r.kept.usedKiB() != 0 {
 			t.Errorf("%q gave %v, and %d are kept", words, err, len(r.kept.raws()))
 		}
 	}

@@ -27,7 +27,10 @@ const (
 
 // poolState is what a Requeue knows of its client's pool. No block waits for the work on that, which tend does.
 type poolState struct {
-	writing   sync.RWMutex // is held exclusively while the pool is emptied
+	writing sync.RWMutex // is held exclusively while the pool is emptied
+	// isRemote says that the client is in a process of its own. Otherwise the pool is emptied only within Build:
+	// that calls TxPool.Sync, as the caller may too, and of two such calls at once the first never returns.
+	isRemote  bool
 	emptiedAt atomic.Pointer[time.Time]
 	adopted   atomic.Bool // what the pool had at the start
 	isBare    atomic.Bool // it has been emptied, and lacks what no block can take yet
@@ -138,6 +141,13 @@ func (q *Requeue) emptyPool(ctx context.Context) error {
 	return nil
 }
 
+func (q *Requeue) emptyStalePool(ctx context.Context) error {
+	if last := q.pool.emptiedAt.Load(); q.kept.suspectsPool() && (last == nil || time.Since(*last) >= emptyPeriod) {
+		return q.emptyPool(ctx)
+	}
+	return nil
+}
+
 // look is when, and as what, a member began to look at what it keeps.
 type look struct {
 	now    time.Time
@@ -173,8 +183,8 @@ func (q *Requeue) tend(ctx context.Context, at look) error {
 		return err
 	}
 	q.kept.forgetSpent(nonces, overdue)
-	if last := q.pool.emptiedAt.Load(); q.kept.suspectsPool() && (last == nil || at.now.Sub(*last) >= emptyPeriod) {
-		err = q.emptyPool(ctx)
+	if q.pool.isRemote {
+		err = q.emptyStalePool(ctx)
 	}
 	if err != nil || at.done == nil {
 		return err
@@ -241,8 +251,11 @@ func (q *Requeue) dropUnpaid(ctx context.Context, at look, doubted []transaction
 	})
 	if err := q.dropKept(dropStamp, doubted); err != nil || len(doubted) == 0 {
 		return err
-	} else if err := q.emptyPool(ctx); err != nil { // at once, since after a restart the pool may be all that is left
-		return err
+	}
+	if q.pool.emptiedAt.Store(nil); q.pool.isRemote { // at once, since after a restart the pool may be all that is left
+		if err := q.emptyPool(ctx); err != nil {
+			return err
+		}
 	}
 	for _, t := range doubted {
 		q.cfg.Log.Info("dropping a transaction that its sender can no longer pay for, and its later ones", "hash", t.Hash())

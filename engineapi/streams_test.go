@@ -144,6 +144,24 @@ func TestAnotherChainsPortsAnswerNoWallet(t *testing.T) {
 	}
 }
 
+func TestASearchFromATagToTheSameTagHasOneBlockThoughTheHeadMoves(t *testing.T) {
+	r := newProxyRig(t)
+	var tags atomic.Int64
+	r.before(t, func(w http.ResponseWriter, body string) bool {
+		if !strings.Contains(body, headerMethod) {
+			return true
+		}
+		tags.Add(int64(strings.Count(body, `"latest"`)))
+		_, _ = io.WriteString(w, `[{"result":[]},{"result":{"number":"0x5"}}]`)
+		return false
+	})
+	check(t, r.checkClient(t.Context()))
+	r.witness.Load().hasFaultyIndex = true
+	if reply, err := r.byHTTP(t, callOf(logsMethod, `{"fromBlock":"latest","toBlock":"latest"}`)); !strings.Contains(reply, `"result":[]`) || tags.Load() != 1 {
+		t.Errorf("it asked for the tag %d times: %s, %v", tags.Load(), reply, err)
+	}
+}
+
 func TestAStopAnswersTheCallsThatAwaitReceiptsAndThenClosesTheirSockets(t *testing.T) {
 	r, byHTTP := newProxyRig(t), make(chan string, 1)
 	conn := r.open(t, callOf(sendAndWaitMethod, `"0x02",60000`))

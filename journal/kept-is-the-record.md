@@ -43,5 +43,6 @@ Records have the form of saved blocks, with a new source. So the file and the me
 
 - The first check of the pool's block ruled out every other version of a kept slot. That undid a cancellation which had reached geth by another route. A version that outbids the kept one now passes.
 - A drop's record was deleted with its blocks, since the pool had been emptied. But a geth whose disk is old leaves that branch a second time, and takes the transactions back again. Their hashes now stay.
+- The pool was first emptied in the background for every caller. geth's `TxPool.Sync` has room for one waiter, and emptying calls it, so the example's own call hung in a repeated run of its tests. For a client in the same process, that now happens only within `Build`.
 - The room was first counted by number and by bytes, checked before the pool was asked, and a replacement of up to 1 KiB needed none. By reading, free transactions could then fill it by growing, or by coming all at once. It is now counted in whole KiB, and reserved.
 - Offering kept transactions again only after 2 s made those behind a reorg or a falling fee wait for no reason. A reorg now makes every sender due at once.

@@ -391,6 +391,7 @@ func TestRemovedTransactionsAreOfferedHoweverFarFinalityHasPassedThem(t *testing
 	b.restart()
 	b.requeue.Load().Forget(math.MaxUint32)
 	b.check(b.goBack(0))
+	b.requeue.Load().Forget(2 * math.MaxUint32)
 	b.restart()
 	b.expectNext(1, old...)
 }

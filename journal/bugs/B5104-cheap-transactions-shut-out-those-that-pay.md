@@ -24,7 +24,7 @@ One sender gets an eighth of the room for what no block can take. From half of t
 
 The script of `evm/02` passes: blocks now take those transactions, and they pay.
 
-One use of `--txpool.nolocals` remains, and no call shows whether geth has it. Without it geth offers a transaction again each minute until its nonce is spent. What a reorg has dropped stays out for good. But one that was given up while it waited, for lack of funds or after 3 hours, can come back once the signers have forgotten it. The guide has the flag, and says so.
+One use of `--txpool.nolocals` remains: [B5112](B5112-geth-offers-what-was-given-up.md).
 
 ## Test
 

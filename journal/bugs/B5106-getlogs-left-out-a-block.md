@@ -19,6 +19,7 @@ Asking twice would not do, since two quick searches can fall into the same race.
 ## Test
 
 `TestWalletsGetGethsLogsWithoutItsIndex` in `examples/ethereum` compares the answers with geth's, and requires that no range reaches it. The race itself is too rare for a test.
+The first search looked up `latest` twice, and so could span two blocks. A model, as a reviewer, found that; `TestASearchFromATagToTheSameTagHasOneBlockThoughTheHeadMoves` holds it.
 
 ## Cost
 
