@@ -37,4 +37,4 @@ From 250 kbit/s up, no simulated draw lapsed. Below that some do, mostly without
 
 ## Cost
 
-A node cannot tell junk from a slow answer until it ends. So if a signed, heavier chain is withheld by everyone, a peer that keeps sending junk for it can make the refusal last 190 s, not 10. A thin node refuses at times when it used to answer from an old head.
+A node cannot tell junk from a slow answer until it ends. So if a signed, heavier chain is withheld by everyone, a peer that keeps sending junk for it can make the refusal last 190 s, not 10. That is [B5608](B5608-junk-prolongs-a-refusal.md). A thin node refuses at times when it used to answer from an old head.

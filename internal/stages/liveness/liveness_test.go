@@ -8,6 +8,7 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/stages/view"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func start(t *testing.T, allowStale bool) *stagetest.Parts {
@@ -126,6 +127,13 @@ func TestBytesOfABlockProlongARefusalOnlyWhileTheyComeAndForABoundedTime(t *test
 		if got := refusalWhile(t, c.ofThatChain, c.linkIsFull, c.peers, c.bytes); got != c.seconds*time.Second {
 			t.Errorf("with %s it refused for %v, not %d s", c.name, got, c.seconds)
 		}
+	}
+}
+
+func TestJunkOnALinkThatHasRoomDoesNotProlongARefusal(t *testing.T) {
+	testmark.KnownBug(t, "B5608")
+	if refused := refusalWhile(t, true, false, 1, func(int) int { return 1 << 10 }); refused > liveness.DataTimeout+time.Second {
+		t.Errorf("it refused for %v, though no block came", refused)
 	}
 }
 
