@@ -32,4 +32,4 @@ The design expected the special path of `CanRekey` to go. It stays, since a live
 
 ## What it costs
 
-One walk of the headers between the two certificates, which the node needed anyway, before it fetches blocks again. A tool leaves runs in doubt as they are, so `tessel db import` adds no block to such a directory unless its file links them.
+One walk of the headers between the two certificates, which the node needed anyway, before it fetches blocks again. A tool leaves runs in doubt as they are, except that [an import may forget them](bugs/B5308-exports-of-a-former-finality-key.md).

@@ -11,7 +11,7 @@ import (
 )
 
 func (c Config) terms(log *slog.Logger) finality.Config {
-	return finality.Config{Genesis: c.Genesis, Checkpoint: c.Checkpoint, Rule: c.Rule, RuleName: c.RuleName, Tool: c.Offline, Slice: c.Slice, Log: log}
+	return finality.Config{Genesis: c.Genesis, Checkpoint: c.Checkpoint, Rule: c.Rule, RuleName: c.RuleName, Tool: c.Offline, Slice: c.Slice, Log: log, ForgetDoubted: c.ForgetDoubted}
 }
 
 // CheckTerms fails if New would refuse a closed directory for its keys or its rule. It changes nothing.

@@ -32,6 +32,8 @@ type Config struct {
 	Seed uint64
 	// Offline says that no peer or certificate will ever come, so that a damaged state does not wait on for them.
 	Offline bool
+	// ForgetDoubted has a tool give up the final headers that rest only on a former finality key.
+	ForgetDoubted bool
 	// Patches says that the caller asks peers for DamagedState. Otherwise all damage is left to a salvage.
 	Patches bool
 	// History is how many recent blocks are kept whole. Zero keeps all.

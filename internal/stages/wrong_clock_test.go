@@ -22,11 +22,52 @@ func (n *node) suspend(d time.Duration) {
 	}
 }
 
+func withMonotonic(wall time.Time) time.Time {
+	now := time.Now()
+	return now.Add(wall.Sub(now.Round(0)))
+}
+
+func TestAClockThatIsSetRightAgesNoLaterBlock(t *testing.T) {
+	for name, c := range map[string]struct{ nodeBehind, signerAhead time.Duration }{
+		"the node's": {20 * time.Second, 0}, "the signer's": {0, 20 * time.Second}, "the signer's, by less than a block": {0, 1500 * time.Millisecond},
+		"the node's, by a day": {25 * time.Hour, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld()
+			n, head := withMaxFinalAge(t, w, stages.Config{}), w.genesis
+			n.bootTime, n.signer.dropsNonces = withMonotonic(epoch), true
+			n.cutPower()
+			ahead := c.nodeBehind + c.signerAhead
+			grow := func(blocks int) {
+				for range blocks {
+					n.pass(2 * time.Second)
+					asked := n.NeedsProof()
+					head = w.grow(head, 1, signedAt(n.now.Sub(epoch)+ahead))
+					if n.push(head); asked {
+						n.prove(head, nil, time.Second)
+					}
+					if head.Header.Height > 20 {
+						n.OfferCertificate(head.at(head.Header.Height - 20).certificate())
+					}
+				}
+			}
+			grow(40)
+			if ahead = 0; c.nodeBehind > 0 {
+				n.suspend(c.nodeBehind)
+			}
+			grow(3)
+			if n.wantStale(false); n.Status().HeadAge > time.Second {
+				t.Error("a new head's age is", n.Status().HeadAge)
+			}
+		})
+	}
+}
+
 func TestTimeAsleepCountsTowardsTheHeadsAge(t *testing.T) {
 	for _, date := range []time.Duration{0, 1000 * time.Hour} {
-		w, now := newWorld(), time.Now()
+		w := newWorld()
 		n := newNode(t, w, vfs.NewCrashableMem(), stages.Config{})
-		n.bootTime = now.Add(epoch.Sub(now.Round(0)))
+		n.bootTime = withMonotonic(epoch)
 		n.mustBoot()
 		head := n.proveNew(w.grow(w.genesis, 1, signedAt(date)))
 		n.wantStale(false)

@@ -14,10 +14,12 @@ The ages of proofs and sightings went by Go's monotonic clock, which stands stil
 
 `liveness.Sleep` compares the two clocks whenever an age is asked for, and adds any jump of the wall clock to the ages that span it. That needs no call that only Linux has, and also covers a virtual machine whose clock is set when it resumes.
 
+The first fix also added a jump to every block that was unfinal then. A model, as a tester, showed that a clock which was set a day forward left the node stale for a whole finality lag (`v-keys/04`). For a final block, sleep now counts only from when it was final.
+
 ## Tests
 
-`stages.TestTimeAsleepCountsTowardsTheHeadsAge`, which failed before.
+`stages.TestTimeAsleepCountsTowardsTheHeadsAge`, which failed before, and `TestAClockThatIsSetRightAgesNoLaterBlock`.
 
 ## Cost
 
-A wall clock that is set forward counts as sleep. By more than `--max-head-age`, that makes answers stale until the next block; by more than `maxFinalAge`, until the next certificate.
+A wall clock that is set forward counts as sleep. By more than `--max-head-age`, that makes answers stale until a proof has come; by more than `maxFinalAge`, until the next certificate.

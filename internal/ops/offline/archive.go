@@ -3,6 +3,7 @@ package offline
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"slices"
+	"sort"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
@@ -117,6 +119,7 @@ type archive struct {
 	file       io.ReaderAt
 	genesis    *chain.Genesis
 	lastHeader uint64 // Last, or the certificate's height
+	leftOut    error  // see leaveOutVoid
 	// The payload of block next starts at offset.
 	next   uint64
 	offset int64
@@ -136,11 +139,12 @@ type Imported struct {
 // they pass every check that a peer's would. What was
 // good is kept even if the rest is not.
 func (d *Data) Import(ctx context.Context, file io.ReaderAt) (Imported, error) {
-	r, err := d.run(ctx)
+	a := &archive{file: file, genesis: d.Genesis}
+	r, err := d.runFor(ctx, a)
 	if err != nil {
 		return Imported{}, err
 	}
-	a, lacked := &archive{file: file, genesis: d.Genesis}, r.Status().Gaps.Count()
+	lacked := r.Status().Gaps.Count()
 	tip, err := a.open(r, d.Log)
 	for fed := err == nil; fed; {
 		d.Progress("import", min(r.Head().Height, a.Last), a.Last)
@@ -166,7 +170,21 @@ func (d *Data) Import(ctx context.Context, file io.ReaderAt) (Imported, error) {
 	if err == nil {
 		err = unfilled(r.Status().Gaps, a.First, a.Last)
 	}
-	return done, err
+	return done, cmp.Or(err, a.leftOut)
+}
+
+// runFor starts the stages for an import. They take no block while headers of a former finality key are in doubt, and an earlier
+// export cannot settle that. So those are forgotten if the file has blocks to add, unless a download of the state may rest on them.
+func (d *Data) runFor(ctx context.Context, a *archive) (*runner, error) {
+	r, err := d.run(ctx)
+	if err != nil || !d.store.Progress().Doubted || a.readPreamble() != nil || a.Last <= r.Head().Height {
+		return r, err
+	}
+	_, importing := d.state.Importing()
+	if _, aside := d.state.Aside(); importing || aside {
+		return nil, errors.New("the finality key has changed amid a download of the state; start the node, which must first link its headers to the new key's certificate")
+	}
+	return d.runWith(ctx, true)
 }
 
 // unkept lists the heights from first to last whose blocks the node does not keep.
@@ -247,10 +265,6 @@ func (a *archive) open(r *runner, log *slog.Logger) (*chain.Header, error) {
 		return nil, err
 	}
 	a.lastHeader = a.Last
-	tip, err := a.verifiedHeaders(a.Last, a.Last)
-	if err != nil {
-		return nil, err
-	}
 	if a.Certificate != [chain.CertificateBytes]byte{} {
 		c, err := chain.DecodeCertificate(a.Certificate[:])
 		if err != nil {
@@ -259,15 +273,36 @@ func (a *archive) open(r *runner, log *slog.Logger) (*chain.Header, error) {
 		a.lastHeader = max(a.Last, c.Block.Height)
 		if err := a.genesis.VerifyCertificate(c); err == nil {
 			r.OfferCertificate(c)
-		} else if _, lacking := a.verifiedHeaders(a.lastHeader, a.lastHeader); lacking != nil || a.genesis.Record() == nil {
+		} else if _, lacking := a.headers(a.lastHeader, a.lastHeader); lacking != nil || a.genesis.Record() == nil {
 			return nil, err
 		} else if log != nil { // no block is taken on its word
 			log.Warn("the file's certificate is not of the finality key in force, and is left out; its blocks will be final once the node has linked them to a later one", "block", c.Block)
 		}
 	}
 	a.next, a.offset = a.First, a.headerOffset(a.lastHeader+1)
+	a.leaveOutVoid()
+	tip, err := a.verifiedHeaders(a.Last, a.Last)
+	if err != nil {
+		return nil, err
+	}
 	r.OfferHeaders(tip...)
 	return tip[0], nil
+}
+
+// leaveOutVoid ends the file below its last blocks, if a rules record may have voided those since it was written.
+func (a *archive) leaveOutVoid() {
+	void := func(height uint64) bool {
+		_, err := a.verifiedHeaders(height, height)
+		return errors.Is(err, chain.ErrMismatch)
+	}
+	if a.genesis.Record() == nil || !void(a.lastHeader) || void(a.First) {
+		return
+	}
+	a.lastHeader = a.First + uint64(sort.Search(int(a.lastHeader-a.First), func(i int) bool { return void(a.First + uint64(i)) })) - 1
+	if a.lastHeader < a.Last {
+		a.leftOut = fmt.Errorf("blocks %d to %d are left out, since the rules record does not list the key that signed them; those below are imported", a.lastHeader+1, a.Last)
+		a.Last = a.lastHeader
+	}
 }
 
 // feed offers some of what the stages miss, and reports whether any was new.

@@ -20,14 +20,26 @@ func (c Config) Age(block, pace view.Sighting, now time.Time) time.Duration {
 
 func dateOf(ms uint64) time.Time { return time.UnixMilli(int64(min(ms, 1<<53))) }
 
-// notePace keeps the head that has come soonest after its date. Should the signer's clock fall behind that, later heads
-// look old, and the node asks for a proof. It begins again from that, or from a head that is dated earlier.
+// paceSlack is how much older than its date the pace may make a head that has just come, before the node asks for a proof.
+const paceSlack = time.Second
+
+// notePace keeps the head that has come soonest after its date. It begins again at a head that is dated before the last, and
+// at each prompt proof. A clock that is set right makes later heads look late, and the node then asks for one; see outpaced.
 func (m *Monitor) notePace() {
-	head := view.Sighting{Header: m.head.Node().Header, At: m.seenAt(m.head.Node())}
-	if pace := m.pace; !head.Header.IsFirst() && m.head.HasState() && (pace.Header == nil || head.Header.TimeMs < pace.Header.TimeMs ||
-		dateOf(head.Header.TimeMs).Sub(dateOf(pace.Header.TimeMs)) > m.since(pace.At)-m.since(head.At)) {
+	head, last := view.Sighting{Header: m.head.Node().Header, At: m.seenAt(m.head.Node())}, m.lastDateMs
+	if head.Header.IsFirst() || !m.head.HasState() || head.At.Before(m.pacedFrom) {
+		return
+	}
+	if m.lastDateMs = head.Header.TimeMs; m.pace.Header == nil || head.Header.TimeMs < last ||
+		dateOf(head.Header.TimeMs).Sub(dateOf(m.pace.Header.TimeMs)) > m.since(m.pace.At)-m.since(head.At) {
 		m.pace = head
 	}
+}
+
+// outpaced reports that the head has come lately, and is old only by the pace. Either it was late, or a clock has been set.
+func (m *Monitor) outpaced() bool {
+	head, now := view.Sighting{Header: m.head.Node().Header, At: m.seenAt(m.head.Node())}, m.loop.Now()
+	return m.since(head.At) <= m.config.MaxHeadAge && m.headAge(now)-m.config.Age(head, view.Sighting{}, now) > paceSlack
 }
 
 // Staleness is the whole rule for when answers are stale, and why.
@@ -68,13 +80,16 @@ func (m *Monitor) misdated() bool {
 // wantsRenewal reports whether a node that has had its first proof should ask for another. It asks
 // halfway through the life of the last, so that it is not stale in between.
 func (m *Monitor) wantsRenewal(provedFrom time.Time) bool {
-	if !m.isLive || !m.misdated() {
+	pause := m.config.MaxHeadAge / 2
+	if m.isLive && m.outpaced() {
+		pause /= 4
+	} else if !m.isLive || !m.misdated() {
 		return false
 	}
 	if m.renewal == nil {
 		m.renewal = m.loop.After(m.config.MaxHeadAge/8, func() { m.renewal = nil })
 	}
-	return m.since(provedFrom) > m.config.MaxHeadAge/2
+	return m.since(provedFrom) > pause
 }
 
 // WatchAge wakes the loop when the head or finality grows stale, and at least once in MaxHeadAge.

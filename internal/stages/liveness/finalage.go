@@ -36,7 +36,13 @@ func (c Config) FinalAge(f view.FinalDates, now time.Time) time.Duration {
 	if !f.After.IsZero() {
 		dated = min(dated, c.Sleep.Between(f.After, now))
 	}
-	return max(dated, c.Sleep.Between(f.At, now), 0)
+	return max(dated, c.held(f, now), 0)
+}
+
+// held is the time since a final block was first seen. Sleep counts only from when it was final, since a clock
+// that is set forward looks the same, and would otherwise age every block that was unfinal then.
+func (c Config) held(f view.FinalDates, now time.Time) time.Duration {
+	return f.Noted.Sub(f.At) + c.Sleep.Between(f.Noted, now)
 }
 
 // recall starts from what an earlier run has saved. The time since then counts, unless the clock has gone back.
@@ -60,7 +66,7 @@ func (m *Monitor) noteFinal() {
 		if f.Header != nil && f.Header.IsFirst() { // whose date no signer has given
 			f.LatestMs = 0
 		}
-		f.Header, f.At, f.LatestMs = n.Header, m.seenAt(n), max(f.LatestMs, n.TimeMs)
+		f.Header, f.At, f.Noted, f.LatestMs = n.Header, m.seenAt(n), m.loop.Now(), max(f.LatestMs, n.TimeMs)
 		if n.Height <= f.savedHeight && !f.savedAt.IsZero() && f.savedAt.Before(f.At) {
 			f.At = f.savedAt
 		}
@@ -96,5 +102,5 @@ func (m *Monitor) finalSeen() blockstore.Sighting {
 	} else if m.noteFinal(); m.final.Header.Height < saved.Height {
 		return saved
 	}
-	return blockstore.Sighting{Height: m.final.Header.Height, Age: m.since(m.final.At), SavedAtMs: m.loop.Now().UnixMilli()}
+	return blockstore.Sighting{Height: m.final.Header.Height, Age: m.config.held(m.final.FinalDates, m.loop.Now()), SavedAtMs: m.loop.Now().UnixMilli()}
 }

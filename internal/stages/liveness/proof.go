@@ -43,7 +43,7 @@ func (m *Monitor) replaces(p, other heldProof) bool {
 func (m *Monitor) Proved(proof Proof) {
 	p := heldProof{proof, m.since(proof.Drawn) <= m.config.MaxHeadAge}
 	if p.prompt { // see notePace
-		m.pace = view.Sighting{}
+		m.pace, m.pacedFrom = view.Sighting{}, proof.Drawn
 	}
 	if slices.ContainsFunc(m.proofs, func(held heldProof) bool { return m.replaces(held, p) }) {
 		return
