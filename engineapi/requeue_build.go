@@ -45,7 +45,7 @@ func (q *Requeue) build(ctx context.Context, t *trial, otherwise uint64, maxByte
 	return q.buildWaiting(ctx, t, maxBytes)
 }
 
-// buildRemoved returns nil if it has only taken transactions off the backlog, and there is time for more.
+// buildRemoved returns nil if it has only taken transactions off the backlog, and none is left or there is time for more.
 func (q *Requeue) buildRemoved(ctx context.Context, t *trial, waiting *backlog, maxBytes int) (*engine.ExecutionPayloadEnvelope, error) {
 	term := q.lead().Term
 	built, err := t.build(ctx, nil)
@@ -73,7 +73,7 @@ func (q *Requeue) buildRemoved(ctx context.Context, t *trial, waiting *backlog, 
 		return built, nil
 	} else if err := q.drop(ctx, term, waiting, drops); err != nil {
 		return nil, err
-	} else if len(built.ExecutionPayload.Transactions) == 0 && time.Since(t.began) < trialTime {
+	} else if len(built.ExecutionPayload.Transactions) == 0 && (waiting.isEmpty() || time.Since(t.began) < trialTime) {
 		return nil, nil
 	}
 	return built, nil

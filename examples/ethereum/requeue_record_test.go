@@ -239,8 +239,12 @@ func TestHundredsOfRemovedTransactionsAreDroppedWithFewBuilds(t *testing.T) {
 	b.restart()
 	b.check(b.rewind(0, 2))
 	builds.Store(0)
-	if got := b.advance(2); !slices.Equal(got, hashesOf(first, last)) || builds.Load() > senders+10 {
-		t.Errorf("two blocks have %d transactions, after %d builds", len(got), builds.Load())
+	got := b.advance(1)
+	if len(got) == 1 { // it has run out of time
+		got = append(got, b.advance(1)...)
+	}
+	if !slices.Equal(got, hashesOf(first, last)) || builds.Load() > senders+10 {
+		t.Errorf("the blocks have %d transactions, after %d builds", len(got), builds.Load())
 	}
 }
 
