@@ -130,7 +130,12 @@ func (l *Link) schedule(now time.Duration) {
 	tip, tipAt := l.next(now, Tip)
 	n.tip.offer(l, tip)
 	history, historyAt := l.next(now, History)
-	n.history.offer(l, history)
+	if l.out.plain.bytes > 0 {
+		n.history.set(l, rank{priority: l.out.plain.turn})
+		history = nil
+	} else {
+		n.history.offer(l, history)
+	}
 	if !l.peer.Senior {
 		history = nil
 	}

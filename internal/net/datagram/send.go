@@ -39,6 +39,7 @@ type sender struct {
 	sounded  flight // see Node.soundsFor
 
 	history *historySender // nil until there is some
+	plain   plainAnswer
 
 	trail     congestion.Trail
 	timedPoll timedPoll
@@ -188,8 +189,8 @@ func (l *Link) Recall(stream wire.Stream, match func(wire.Message) bool) {
 		}
 	case wire.Live:
 		for _, f := range s.flights.all() {
-			if m := f.message; m.class == Tip && m.unsent == 0 && !m.dropped {
-				m.dropped = match(m.body.Message)
+			if m := f.message; m.class == Tip && m.unsent == 0 && !m.dropped && match(m.body.Message) {
+				m.dropped, m.body = true, nil
 			}
 		}
 		if s.tip.len() == 0 {

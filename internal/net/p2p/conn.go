@@ -10,6 +10,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/internal/util/tokenbucket"
 	"github.com/tessel-network/tessel/wire"
 )
 
@@ -39,6 +40,9 @@ type conn struct {
 
 	unordered uint32 // see countUnordered
 	uploaded  uint64 // see countUpload
+
+	replied int                // bytes of control messages that have been sent, with their packets
+	replies tokenbucket.Bucket // see chargeReplies
 }
 
 var (

@@ -79,6 +79,7 @@ type Network struct {
 	gate      *gate
 	memory    *memoryBudget
 	surplus   *tokenbucket.Limiter // of control messages beyond each peer's own rate
+	replies   tokenbucket.Bucket   // see chargeReplies; it belongs to the turn
 	traffic   meter
 
 	warnOfVersion sync.Once

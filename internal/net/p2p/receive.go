@@ -145,12 +145,15 @@ func (c *conn) dispatch(m wire.Message) (wanted bool) {
 	case *wire.Upgrade:
 		n.Call(func() { c.carrier.upgraded = c.carrier.upgraded || m.Version == datagram.Version })
 	default:
+		var wait time.Duration
 		n.Call(func() {
-			if !c.closing {
+			if before := c.replied; !c.closing {
 				c.received(m)
+				wait = c.chargeReplies(m, c.replied-before)
 			}
 			wanted = !c.closing
 		})
+		c.pause(wait)
 	}
 	return wanted
 }

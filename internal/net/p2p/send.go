@@ -75,6 +75,8 @@ func (n *Network) Send(p *machine.Peer, m wire.Message) {
 	size := wire.Size(m)
 	if m.Kind().Stream() == wire.Bulk {
 		p.BulkSent += int64(size)
+	} else {
+		c.replied += size + replyPacketBytes
 	}
 	if !c.carrier.send(m, size) {
 		c.stream(m, size)
@@ -329,11 +331,48 @@ func (l *sendQueue) writeFrames(s Stream, batch []outgoing) error {
 	}
 	for piece := range slices.Chunk(frames, writePiece) {
 		s.SetWriteDeadline(l.nextDeadline())
-		if _, err := s.Write(piece); err != nil {
+		if err := l.writeInTurn(s, piece); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// writeInTurn gives a stream some bytes. Those of answers first wait for the uplink, behind new blocks.
+func (l *sendQueue) writeInTurn(s Stream, b []byte) error {
+	c, most := l.conn, len(b)
+	if l.id == wire.Bulk {
+		most = handedBytes
+	}
+	for part := range slices.Chunk(b, most) {
+		// Defence: answers on plain streams wait for the uplink.
+		if l.id == wire.Bulk && !l.awaitTurn(s, len(part)) {
+			return context.Cause(c.ctx)
+		}
+		if _, err := s.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitTurn reports false if the connection has ended. The wait is not held against the peer.
+func (l *sendQueue) awaitTurn(s Stream, bytes int) bool {
+	c, began, turn := l.conn, time.Now(), make(chan struct{})
+	c.network.Call(func() { c.carrier.link.AwaitTurn(transportTime(), bytes, l.queued(), func() { close(turn) }) })
+	select {
+	case <-turn:
+		return true
+	default:
+	}
+	select {
+	case <-turn:
+		l.due = l.due.Add(time.Since(began))
+		s.SetWriteDeadline(l.due)
+		return true
+	case <-c.ctx.Done():
+		return false
+	}
 }
 
 // nextDeadline gives a piece writeTimeout and, over TCP, what those before it left unused.
@@ -351,9 +390,9 @@ func (l *sendQueue) nextDeadline() time.Time {
 func (l *sendQueue) handOver(s Stream, parts [][]byte, charged int) error {
 	for i := range parts {
 		if i%(writePiece/handedBytes) == 0 {
-			s.SetWriteDeadline(time.Now().Add(writeTimeout))
+			s.SetWriteDeadline(l.nextDeadline())
 		}
-		if _, err := s.Write(parts[i]); err != nil {
+		if err := l.writeInTurn(s, parts[i]); err != nil {
 			return err
 		}
 		parts[i] = nil
