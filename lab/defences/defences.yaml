@@ -1406,3 +1406,6 @@
 - name: Peers that withhold blocks cause ever fewer downloads of the state
   always: 'left <= 0'
   test: TestAPeerThatWithholdsBlocksGetsEverFewerStatesOutOfANode
+- name: Answers on plain streams wait for the uplink
+  never: 'l.id == wire.Bulk && !l.awaitTurn(s, len(part))'
+  test: TestAnswersOnPlainStreamsWaitForTheCap
