@@ -26,3 +26,7 @@ So did `TestAnotherStoresLogIsNeitherUsedNorDeleted`. The tester's script passes
 
 A start reads the frames of the last batch before each earlier kill. While blocks are known to be lost, it also reads the frames of the files that cover the highest eight pages of those heights, by estimate a second for each page of full blocks.
 A file of the listed length with lower heights is found once the higher ones are repaired, or if `MANIFEST` is deleted.
+
+## What is left
+
+A log that the node had pruned is still deleted ([B5419](B5419-pruned-log-is-deleted-again.md)). A bad sector in the newest log is covered only once its heights are known to be lost, which the test arranges and a real start may not ([B5420](B5420-replayed-log-is-not-read-again.md)).

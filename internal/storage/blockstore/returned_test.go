@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // A start finds the loss, and the store goes on for a while, before the sound file comes back.
@@ -92,5 +93,43 @@ func TestADiscardedBlockAmongLostHeightsIsNotTakenForOneThatWasPutBack(t *testin
 	must(t, s.Commit(&Batch{Discards: []chain.Ref{puts[14].Header.Ref()}, Progress: &progress}), s.Close())
 	if log := wantAll(t, fs, puts, 1); log != "" {
 		t.Fatal(log)
+	}
+}
+
+func TestAPrunedLogThatIsPutBackIsNotDeleted(t *testing.T) {
+	testmark.KnownBug(t, "B5419")
+	fs := vfs.NewMem()
+	s := open(t, fs)
+	fill(t, s, 100, 1, keepAll)
+	file, keep := s.due(Retention{From: 90})[0].name(), Retention{From: 90}
+	backup, err := s.logs.read(file)
+	must(t, err, s.Commit(&Batch{Progress: &Progress{Kept: keep}}), s.Compact(keep), s.Close(), s.logs.replace(file, backup))
+	_, err = open(t, fs).logs.read(file)
+	must(t, err)
+}
+
+func TestASoundCopyOfALogWhoseReplayMetABadSectorIsUsedAgain(t *testing.T) {
+	testmark.KnownBug(t, "B5420")
+	fs := vfs.NewCrashableMem()
+	s := open(t, fs)
+	puts, file := fill(t, s, 10, 1, keepAll), s.active.segment.name()
+	fs = killed(fs)
+	d := dir{fs: fs, path: s.logs.path}
+	sound, err := d.read(file)
+	harmed := bytes.Clone(sound)
+	clear(harmed[len(harmed)/2:][:4<<10])
+	must(t, err, d.replace(file, harmed), open(t, fs).Close(), d.replace(file, sound))
+	wantAll(t, fs, puts, 0)
+}
+
+func TestStartsThatSaveNoBlockLeaveNoLogsBehind(t *testing.T) {
+	testmark.KnownBug(t, "B5421")
+	fs := vfs.NewCrashableMem()
+	for range 50 {
+		must(t, open(t, fs).Commit(&Batch{Progress: new(Progress)}))
+		fs = killed(fs)
+	}
+	if logs := len(*open(t, fs).sealed.Load()); logs > 10 {
+		t.Fatalf("50 starts have left %d logs", logs)
 	}
 }
