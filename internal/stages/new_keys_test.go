@@ -93,6 +93,28 @@ func TestARetiredKeyTakesNoHeadFromALaterOneThoughTheCertificatesAreHidden(t *te
 	n.wantStale(false)
 }
 
+func TestACertificateThatIsNotLinkedLetsNoRetiredKeyTakeTheHead(t *testing.T) {
+	n, tip := rotated(t)
+	n.takeRules(finalHeight(20))
+	n.OfferCertificate(n.world.grow(tip, 10).certificate())
+	n.push(n.world.grow(tip.at(15), 3, heavier(1000)).after(15)...)
+	n.pass(time.Second)
+	n.wantHead(tip)
+}
+
+// The signers have unwound to below the rotation while the node was cut off.
+func TestACertifiedChainWinsThoughItsBlocksOfTheRetiredKeyOutweighTheHead(t *testing.T) {
+	for _, certified := range []uint64{20, 40} {
+		n, tip := rotated(t)
+		n.takeRules(finalHeight(20))
+		better := n.world.grow(tip.at(15), 30, heavier(1000))
+		n.signAgain(better)
+		n.certify(better.at(certified))
+		n.announce(better)
+		n.wantHead(better)
+	}
+}
+
 func TestAHeadWhoseKeyIsRetiredGivesNoAnswerAndItsProofNoLongerCounts(t *testing.T) {
 	n, tip := rotated(t)
 	forged := n.world.grow(tip.at(15), 3, heavier(1000))

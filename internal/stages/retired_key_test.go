@@ -24,7 +24,14 @@ func beforeARotation(t *testing.T, finalHeight uint64) *node {
 }
 
 func TestAKeyThatTheGenesisShowsToBeRetiredProvesNothing(t *testing.T) {
-	beforeARotation(t, 19).wantWaiting("finalHeight 19 has retired")
+	n := beforeARotation(t, 19)
+	n.wantWaiting("finalHeight 19 has retired")
+	tip := n.world.grow(n.world.blocks[n.Head().Ref()], 15)
+	n.signer.dropsNonces = true
+	n.signAgain(tip)
+	n.announce(tip)
+	n.wantHead(tip)
+	n.wantWaiting("waiting for a block signed since")
 	beforeARotation(t, 18).wantStale(false)
 }
 
