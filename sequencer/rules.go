@@ -122,6 +122,10 @@ func (m *member) commitRules(ctx context.Context, r *chain.Record, force, public
 	voids, reason := m.checkVoids(status, next, force)
 	if reason == nil && !public && r.ID() != recordOf(status) {
 		reason = m.checkMistakes(ctx, status, &decisions, next, force)
+	} else if c := vet.NewCertificate(a.genesis, next); reason == nil && c != nil {
+		if h := m.journal.Header(c.Block); h != nil && next.VerifyHeader(h) == nil {
+			_ = m.settleCertified(ctx, &decisions, c) // a public record stands whatever its certificate
+		}
 	}
 	if reason != nil {
 		if r.ID().Beats(rules.Offered) && m.log.CheckFormat(journal.RulesFormat) == nil {
@@ -239,18 +243,25 @@ func (m *member) checkMistakes(ctx context.Context, status api.Status, d *journa
 		known.Doubt = errors.New("the signers do not know yet how far the chain has come; submit it again once they build")
 	}
 	if c := vet.NewCertificate(current, next); c != nil {
-		known.OffChain = errNotBuilding
-		if tip := m.journal.State().Base; tip != nil {
-			known.OffChain = commands{m}.checkSettleable(ctx, tip.Ref(), c.Block, false)
-		}
-		if known.OffChain == nil && c.Block.Height > d.Settled.Height {
-			d.Settled = c.Block
-		}
+		known.OffChain = m.settleCertified(ctx, d, c)
 	}
 	known.Final = max(d.Settled.Height, status.Finalized.Height)
 	err := vet.Record(current, next, known, force)
 	if err == nil && r.Number <= d.Rules.Offered.Number && r.ID() != d.Rules.Offered {
 		return fmt.Errorf("the signers have refused record %s, which anybody may still publish", d.Rules.Offered)
+	}
+	return err
+}
+
+// settleCertified has some decisions settle the block of a record's certificate, or fails if the signers could not keep that.
+func (m *member) settleCertified(ctx context.Context, d *journal.Decisions, c *chain.Certificate) error {
+	tip := m.journal.State().Base
+	if tip == nil {
+		return errNotBuilding
+	}
+	err := commands{m}.checkSettleable(ctx, tip.Ref(), c.Block, false)
+	if err == nil && c.Block.Height > d.Settled.Height {
+		d.Settled = c.Block
 	}
 	return err
 }
@@ -334,15 +345,27 @@ func (s *Sequencer) shareRules(ctx context.Context) error {
 	} else if err := s.cfg.Node.SubmitRules(ctx, r, true); err != nil {
 		return err
 	}
-	if c := r.FinalityCertificate(); c != nil && c.Block == s.journal.State().Settled {
+	if c := s.settledCertificate(); c != nil {
 		_ = s.cfg.Node.ForceCertificate(ctx, c) // the record stands without it, and signers that need it stop and say so
 	}
 	return nil
 }
 
-// shareRulesSoon does that for a node that lacks the record, while blocks go on. A node may take seconds to agree on it with its peers.
+// settledCertificate is that of the journal's record if it is for the settled block, or else nil.
+func (s *Sequencer) settledCertificate() *chain.Certificate {
+	if r := s.journal.Record(); r != nil {
+		if c := r.FinalityCertificate(); c != nil && c.Block == s.journal.State().Settled {
+			return c
+		}
+	}
+	return nil
+}
+
+// shareRulesSoon does that for a node that lacks the record or that certificate, while blocks go on. A node may take seconds to agree on it with its peers.
 func (m *member) shareRulesSoon(status api.Status) {
-	if m.journal.Record().ID().Beats(recordOf(status)) && !m.sharing.Swap(true) {
+	c, own := m.settledCertificate(), m.journal.Record().ID()
+	lacksCertificate := c != nil && own == recordOf(status) && status.Certified.Height < c.Block.Height
+	if (own.Beats(recordOf(status)) || lacksCertificate) && !m.sharing.Swap(true) {
 		m.running.Go(func() {
 			defer m.sharing.Store(false)
 			_ = m.shareRules(m.ctx) // it is tried again

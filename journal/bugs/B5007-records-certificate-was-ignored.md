@@ -13,7 +13,8 @@ No record makes a block final, so a node takes its certificate only with a new f
 ## Fix
 
 A signer that hands its node the record hands it the certificate too, if that is for the settled block. The nodes' rule stays.
+Another model, as a tester, then showed on real processes that the chain still stopped if any node had the record first: the signers settled nothing for a public record, and their nodes did not lack it. They now do both.
 
 ## Test
 
-`sequencer.TestARevocationsCertificateRulesOutTheThiefsBranchThoughTheFinalityKeyStays`.
+`sequencer.TestARevocationsCertificateRulesOutTheThiefsBranchThoughTheFinalityKeyStays` and `...ThoughTheNodesHadTheRecordFirst`.
