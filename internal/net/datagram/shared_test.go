@@ -98,3 +98,13 @@ func TestAFewDialledLiarsCannotInventASharedLinkBetweenBlocks(t *testing.T) {
 		t.Errorf("%+v", link)
 	}
 }
+
+func TestASharedLinkThatWasBrieflyFullIsSoonUsedAgain(t *testing.T) {
+	h := sharedHub(t, func(h *hub) []*end { return h.honest[2:] })
+	if h.node.Measured(h.now).FullBeyond == 0 {
+		t.Fatal("the link was not found full")
+	}
+	if h.run(20 * time.Second); h.node.Measured(h.now).FullBeyond > 0 {
+		t.Error("the link is still spared")
+	}
+}
