@@ -161,6 +161,10 @@ type Offer struct {
 	Depths *Depths
 	// ReadsWhole says that the sender can be sent a small segment in one message, though it has not asked.
 	ReadsWhole bool
+	// Overloaded says that the sender publishes blocks and deals none. It sends each about once, to whoever asks for the oldest.
+	Overloaded bool
+	// Idle says that the sender has heard of that, and is sent no chunks.
+	Idle bool
 }
 
 // Depths says how often each stripe has been passed on since it crossed a shared link.
@@ -208,6 +212,8 @@ func (m *Offer) Fields(c *Codec) {
 	intField(c, 10, &m.BaseMs)
 	Optional(c, 11, &m.Depths, depthsFormat)
 	c.Bool(12, &m.ReadsWhole)
+	c.Bool(13, &m.Overloaded)
+	c.Bool(14, &m.Idle)
 	if c.Decoding() {
 		for i, b := range ready {
 			m.Ready[i] = Delay(b)

@@ -160,7 +160,7 @@ type Refusal struct {
 	ID      uint64
 	Why     Why
 	RetryMs uint32
-	Fresh   uint64 // with Shared: the next height that no peer has just been sent
+	Fresh   uint64 // with Shared, or an overloaded publisher's Busy: the next height that no peer has just been sent
 }
 
 func (*Refusal) Kind() Kind { return KindRefusal }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/internal/util/backoff"
 	"github.com/tessel-network/tessel/segment"
 )
 
@@ -334,6 +335,30 @@ const (
 	// One root moves in a tick, if another peer is better by rootGainShare.
 	rootGainShare = 0.4
 )
+
+// An overloaded publisher.
+const (
+	// It stops dealing once its queue has grown in overloadGrowths periods in a row, and is over overloadQueue.
+	// That is before the transport would give up a chunk, unless the uplink has under half of what dealing takes.
+	overloadQueue   = 2 * time.Second
+	overloadGrowths = 2
+	growthPeriod    = 1500 * time.Millisecond
+	// It also stops if dealing takes crowdingShare of its uplink, and its peers have waited for answers for lateTime.
+	crowdingShare = 0.6
+	lateTime      = 5 * time.Second
+	// That does not hold for swappingTime after an overload.
+	swappingTime = time.Minute
+	// It announces each header to overloadedAnnounces peers. The others hear of it from those, or in offers.
+	overloadedAnnounces = 1
+	// It deals again once that would take under resumeShare of its uplink, as a mean over demandTime.
+	resumeShare = 0.9
+	demandTime  = 10 * time.Second
+	// Its peers must by then have fetched all but the blocks of the last caughtUpTime, which is above their wait for the relay.
+	caughtUpTime = 3 * stallTimeout / 2
+)
+
+// overloadMemory is the least time for which it does not deal. Answers measure an uplink badly, so only dealing can tell.
+var overloadMemory = backoff.Rule{First: 10 * time.Second, Longest: 10 * time.Minute, Soon: 30 * time.Second, Growth: 4}
 
 // Repair.
 const (

@@ -168,3 +168,32 @@ func TestSegmentsThatAreNeverSealedTakeBoundedMemoryAndAreForgotten(t *testing.T
 		})
 	}
 }
+
+func TestNoChunkWaitsForASubscriberOnceItsSegmentHasLeftTheWindow(t *testing.T) {
+	w := newWorld(t)
+	n := w.newNode()
+	parent, child := n.chosen(), n.stranger()
+	child.subscribe(segment.Only(63))
+	child.queued = 1
+	first := w.sign(tiny)
+	parent.hand(first)
+	chunk := heardOf[*wire.Chunk](child)[0]
+	w.await("the chunk is recalled", time.Minute, func() bool { return child.recalled != nil && child.recalled(chunk) })
+	child.pull(first.segments[0].ID, 1)
+	if w.run(3 * flight); len(heardOf[*wire.Decline](child)) == 0 {
+		t.Error("it was recalled while the window still had its segment")
+	}
+}
+
+func TestNoChunkWaitsAtAPublisherOnceItsSegmentHasLeftTheWindow(t *testing.T) {
+	testmark.KnownBug(t, "B5205")
+	w := newWorld(t)
+	n := w.newNode()
+	child := n.stranger()
+	child.subscribe(segment.Only(63))
+	child.queued = 1
+	n.publish(w.sign(tiny))
+	w.run(3 * flight)
+	chunk := heardOf[*wire.Chunk](child)[0]
+	w.await("the chunk is recalled", time.Minute, func() bool { return child.recalled != nil && child.recalled(chunk) })
+}

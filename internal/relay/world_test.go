@@ -160,6 +160,7 @@ type end struct {
 	record     reputation.Record
 	lies       int
 	share      float64
+	queued     int                     // bytes that it seems to leave waiting
 	priorities []uint64                // of what has been pushed
 	recalled   func(wire.Message) bool // the last match that was given to Recall
 }
@@ -254,6 +255,13 @@ func (n *node) Push(p *machine.Peer, m wire.Message, priority uint64) {
 
 // Arrived is of use only on paths that lose datagrams, and this world has none.
 func (n *node) Arrived(*machine.Peer, wire.Stream) int64 { return 0 }
+
+func (n *node) Queued(p *machine.Peer, _ wire.Stream) int {
+	if e := n.ends[p]; e != nil {
+		return e.queued
+	}
+	return 0
+}
 
 func (n *node) Allot(p *machine.Peer, share float64) {
 	if !(share >= 0 && share <= 1) {

@@ -1406,6 +1406,9 @@
 - name: Peers that withhold blocks cause ever fewer downloads of the state
   always: 'left <= 0'
   test: TestAPeerThatWithholdsBlocksGetsEverFewerStatesOutOfANode
+- name: A subscriber that does not read keeps no segment beyond the window
+  never: '!p.child.drainedAt.After(a.pushedAt)'
+  test: TestNoChunkWaitsForASubscriberOnceItsSegmentHasLeftTheWindow
 - name: Answers on plain streams wait for the uplink
   never: 'l.id == wire.Bulk && !l.awaitTurn(s, len(part))'
   test: TestAnswersOnPlainStreamsWaitForTheCap

@@ -58,7 +58,7 @@ type evidence struct {
 func diagnose(e evidence) []api.Finding {
 	findings := []api.Finding{}
 	for _, check := range []func(evidence) *api.Finding{
-		halted, noRoom, diskSpace, shortOfMemory, cpuQuota, busyCores, slowDisk, slowWork, clock, signersClock, wrongKeys, oldGenesis, sharedIdentity, hiddenSources, refusedSends, blockedUDP, poorUDP, lowUploadLimit, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks,
+		halted, noRoom, diskSpace, shortOfMemory, cpuQuota, busyCores, slowDisk, slowWork, clock, signersClock, wrongKeys, oldGenesis, sharedIdentity, hiddenSources, refusedSends, blockedUDP, poorUDP, lowUploadLimit, overloadedPublisher, fewPeers, unknownCertified, stuck, fallingBehind, noNewBlocks,
 		oldFinality, neverFresh, noProof, invalidBlock, lagging, damage, gaps, partialArchive, smallBuffer, unreachable, costlyPeers, notReady,
 	} {
 		if f := check(e); f != nil {

@@ -110,3 +110,17 @@ func lowUploadLimit(e evidence) *api.Finding {
 		fmt.Sprintf("Peers use up the upload limit of %s/s, and the chain grows by %s/s. Any that have no other supplier may never catch up.", units.Bytes(limit), units.Bytes(e.rates.chain)),
 		"If nodes depend on this one, raise --upload-limit to twice the chain's rate for each. It covers new blocks too, so a sequencer's node, or one that it pins, needs four times the peak.")
 }
+
+func overloadedPublisher(e evidence) *api.Finding {
+	switch {
+	case e.Relay.NeededUplink > 0:
+		return finding(api.Warning, "overloaded-publisher",
+			fmt.Sprintf("This node publishes the blocks, and its uplink has no room to relay them, which takes %s/s. Every node must fetch them, and is late.", units.Bytes(float64(e.Relay.NeededUplink))),
+			"Give it a faster uplink or a higher --upload-limit, or see what else uses the link. Allow four times the chain's peak rate.")
+	case e.Relay.Idle:
+		return finding(api.Warning, "overloaded-publisher",
+			"Peers say that the uplink of the sequencer's node is too thin to relay new blocks, and none is relayed here. This node fetches them, and may be late.",
+			"Nothing on this machine would help. Tell the chain's operator.")
+	}
+	return nil
+}

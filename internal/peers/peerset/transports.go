@@ -79,8 +79,9 @@ func (in *intake) rate(now time.Time) float64 {
 
 // transportState is what has been seen of one connection.
 type transportState struct {
-	counted int64 // bytes, as in intake
-	stalled int   // ticks in a row
+	counted          int64 // bytes, as in intake
+	stalled          int   // ticks in a row
+	samples, dropped int   // as in intake, while it claims to be an overloaded publisher
 }
 
 // dropped reports that its datagrams are lost with no queue to explain that, as at a policer, or do not get through at all.
@@ -130,6 +131,11 @@ func (t *transports) count(now time.Time) {
 			if c.dropped() {
 				in.dropped++
 			}
+			if c.Overloaded {
+				if c.transport.samples++; c.dropped() {
+					c.transport.dropped++
+				}
+			}
 		}
 	}
 	if in.since.IsZero() {
@@ -143,6 +149,11 @@ func (t *transports) judgeIntake(now time.Time) {
 	t.intake = intake{since: now}
 	queue, dropped := in.queues/time.Duration(max(in.samples, 1)), 3*in.dropped > in.samples
 	t.cfg.Log.Debug("behind", "bytesPerSecond", int(in.rate(now)), "queue", queue, "dropped", in.dropped, "of", in.samples)
+	// All that other suppliers have has crossed an overloaded publisher's uplink, so its path counts by itself.
+	sources := t.table.that(func(c *conn) bool { return 3*c.transport.dropped > c.transport.samples })
+	for _, c := range t.table.peers {
+		c.transport.samples, c.transport.dropped = 0, 0
+	}
 	if t.distrustsUDP(now) && in.rate(now) <= t.before { // TCP is no better any more
 		t.distrustUntil, t.returnAt, t.returnPause = now, now, 0
 	}
@@ -157,14 +168,17 @@ func (t *transports) judgeIntake(now time.Time) {
 			c.move.dueAt = time.Time{}
 		}
 	}
-	if now.Before(t.trialAt) || (!dropped && queue < longQueue) {
+	mostAreBad := dropped || queue >= longQueue
+	if now.Before(t.trialAt) || (!mostAreBad && len(sources) == 0) {
 		return
 	}
 	lead := queue / 3
-	if dropped {
+	if dropped || !mostAreBad {
 		lead = 0
 	}
-	candidates := t.table.that(func(c *conn) bool { return !c.TCP && t.mayMove(now, c) })
+	candidates := t.table.that(func(c *conn) bool {
+		return !c.TCP && t.mayMove(now, c) && (mostAreBad || slices.Contains(sources, c))
+	})
 	t.shuffle(candidates)
 	slices.SortStableFunc(candidates, func(a, b *conn) int { return cmp.Compare(t.promise(now, b), t.promise(now, a)) })
 	t.before, t.trialAt = in.rate(now), next

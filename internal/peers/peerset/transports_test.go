@@ -16,6 +16,8 @@ type route struct {
 	loss     float64
 	queue    time.Duration
 	behind   bool
+
+	publishersLoss float64 // in place of loss, for a peer that claims an overload
 }
 
 // onRoute boots a Set among some nodes, and returns a function that runs it on a route.
@@ -42,6 +44,9 @@ func onRoute(t *testing.T, nodes int, cfg Config) (*rig, func(time.Duration, rou
 				}
 				if !c.TCP && !r.byPeer[c.Peer].onlyUDP {
 					c.Loss, c.Queue = on.loss, on.queue
+				}
+				if c.Overloaded {
+					c.Loss = on.publishersLoss
 				}
 				if r.byPeer[c.Peer].arrived += int64(bytes / 2); bytes > 0 { // the rig gives that for both streams
 					r.Served(c.Peer, bytes)
@@ -263,5 +268,15 @@ func TestATrialIsNotSpentOnInboundPeersOfTheReleaseThatCannotMove(t *testing.T) 
 	})
 	if r.overTCP() != 2 {
 		t.Errorf("%d of the 2 peers that it has dialled were tried over TCP", r.overTCP())
+	}
+}
+
+func TestAnOverloadedPublisherIsTriedOverTCPIfItsPathAloneIsPoliced(t *testing.T) {
+	r, run := onRoute(t, 8, Config{})
+	r.table.peers[0].Overloaded = true
+	publisher := r.table.peers[0].ID
+	run(12*time.Second, route{udp: 100_000, tcp: 500_000, behind: true, publishersLoss: 0.3})
+	if moved := r.table.that(func(c *conn) bool { return c.TCP }); len(moved) != 1 || moved[0].ID != publisher {
+		t.Errorf("%d peers are on TCP, and only the publisher should be", len(moved))
 	}
 }

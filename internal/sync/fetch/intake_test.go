@@ -62,3 +62,32 @@ func TestAFullLinkWhoseEstimateHasDoubledCarriesNoCopies(t *testing.T) {
 		t.Error("a block that is on its way may be asked for again")
 	}
 }
+
+// quickTap is a link over which each answer comes whole between two plans, to a chain that has its block already.
+type quickTap struct {
+	tap
+	Chain
+	arrived int64
+}
+
+func (t *quickTap) Arrived(*machine.Peer, wire.Stream) int64  { return t.arrived }
+func (t *quickTap) After(time.Duration, func()) machine.Timer { return nil }
+
+func (t *quickTap) OfferPayload(*chain.Header, *chain.Body, *chain.Diff) (int, error) { return 0, nil }
+
+func TestSmallAnswersThatComeWholeWidenTheWindow(t *testing.T) {
+	const bytes, gap = 60_000, 100 * time.Millisecond
+	link := &quickTap{tap: tap{now: time.UnixMilli(0)}}
+	f, s := &Fetcher{host: host{env: link, chain: link}}, &supplier{peer: &machine.Peer{}}
+	f.planning.env = link
+	for range 20 {
+		r := &request{supplier: s, bytes: bytes, needs: []stages.Need{{Header: new(chain.Header), Body: true}}}
+		f.open(r)
+		link.now, link.arrived = link.now.Add(gap), link.arrived+bytes
+		f.takePayloads(s, &wire.Payloads{ID: r.id, Bodies: []*chain.Body{nil}})
+		f.pace.sample(link.now)
+	}
+	if want := bytes * int(time.Second/gap); f.window() < want {
+		t.Errorf("%d bytes come in a second, and the window holds %d", want, f.window())
+	}
+}

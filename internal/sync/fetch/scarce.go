@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages"
 )
 
@@ -58,6 +59,9 @@ func (r *round) isScarce(need stages.Need) bool {
 	}
 	lacking, held := 0.0, false
 	for _, s := range r.suppliers {
+		if s.peer.Overloaded {
+			continue // what it alone has is asked for in order, or no head could move until it had sent everything
+		}
 		if h.Height <= r.status.TopFinal.Height && len(s.blocks) > 0 && h.Height < s.blocks[0].First {
 			continue // it has pruned the block, and will ask nobody for it
 		}
@@ -68,4 +72,11 @@ func (r *round) isScarce(need stages.Need) bool {
 		lacking += weight
 	}
 	return held && lacking > 0
+}
+
+// relieves reports that s is an overloaded publisher, and that another peer has listed a block. Its turn is exempt, as that may be a lie.
+func (r *round) relieves(s *supplier, h *chain.Header) bool {
+	return s.peer.Overloaded && !r.inTurn && r.expects(func(other *supplier) bool {
+		return !other.peer.Overloaded && !other.following && other.holds(h.Height)
+	})
 }

@@ -1,0 +1,175 @@
+package serve
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tessel-network/tessel/chain"
+	"github.com/tessel-network/tessel/wire"
+)
+
+// This file is for a publisher whose uplink is too thin for the relay. It has the only copy of its newest blocks, and room
+// for little more than one. So it sends one answer at a time, the oldest block first, and leaves each to its peer to pass on.
+
+const (
+	// A block is held back from other askers after each of its first heldCopies, for passOnTime after that has left.
+	// Later copies have no precedence either. So peers that swallow blocks delay each by three times that.
+	heldCopies = 3
+	passOnTime = 15 * time.Second
+	// Answers fill the uplink if they take fillingShare of it over outflowPeriod, in which a flow gets up to speed.
+	fillingShare  = 0.5
+	outflowPeriod = 500 * time.Millisecond
+	// One peer is sent first copies for tenure, and then another. One flow keeps the link fuller
+	// than several that each start anew, but a peer that got them all could not pass them on in time.
+	tenure = 2 * time.Second
+	// refusalBytes is about what one takes on the link, with the acknowledgement of its request.
+	refusalBytes = 300
+	// unaskedTime is above the longest rest of a peer that has been refused.
+	unaskedTime = 10 * time.Second
+	// maxCopied bounds the memory for blocks that have been sent. It is several answers of the smallest blocks.
+	maxCopied = 8 * wire.MaxWants
+)
+
+// copies is how often a block that the relay did not deal has been sent.
+type copies struct {
+	count     int
+	leftAt    time.Time // when the last should have left
+	heldUntil time.Time
+}
+
+// HasServed reports that a recent block which the relay did not deal has left for a peer. It also holds once none
+// has been asked for in a while, as when the peers have them from the signer's standbys.
+func (s *Server) HasServed(block chain.Ref) bool {
+	known, now := s.copies[block], s.env.Now()
+	return known.count > 1 || (known.count == 1 && now.After(known.leftAt)) || now.Sub(s.carried.until) > unaskedTime
+}
+
+// isUndealt reports that the rules of this file hold for a request.
+func (s *Server) isUndealt(j *job) bool {
+	since := s.config.Undealt()
+	return since > 0 && j.wants > 0 && j.lowest >= min(since, s.chain.Finalized().Height+1)
+}
+
+func (s *Server) copiesOf(j *job) copies {
+	return s.copies[j.request.(*wire.GetPayloads).Wants[0].Block]
+}
+
+// refuseUndealt refuses the requests for blocks that another peer has not yet had time to pass on,
+// and those that have waited long behind other peers' answers.
+func (s *Server) refuseUndealt(now time.Time) {
+	for _, c := range s.clients {
+		for len(c.queue) > 0 && s.isUndealt(c.queue[0]) {
+			j, busy := c.queue[0], c == s.carried.by || c.unsent > 0 || len(c.reading) > 0
+			if !now.Before(s.copiesOf(j).heldUntil) && (busy || now.Sub(j.at) <= fullWait) {
+				break
+			}
+			s.counters.Busy++
+			retry := max(busyAfter/4, s.env.Link().UpkeepTime(len(s.clients)*refusalBytes))
+			s.env.Send(c.peer, &wire.Refusal{ID: s.dequeue(c, 0).id, Why: wire.Busy, RetryMs: uint32(retry.Milliseconds()), Fresh: s.carried.next})
+		}
+	}
+}
+
+// carried is where the first copies have been going.
+type carried struct {
+	by    *client
+	since time.Time
+	next  uint64    // the height after the last
+	until time.Time // when that should have left
+}
+
+// undealtTurn says which request for undealt blocks may begin.
+type undealtTurn struct {
+	room   bool
+	oldest uint64  // the lowest height that a request with precedence asks for, or zero
+	first  *client // whose request that is
+}
+
+func (t undealtTurn) admits(c *client, j *job) bool {
+	return t.room && (t.first == nil || t.first == c || j.lowest < t.oldest)
+}
+
+// precedes decides between two peers that ask for the same block.
+func (s *Server) precedes(c, other *client, now time.Time) bool {
+	if k := s.carried; now.Sub(k.since) < tenure && (c == k.by || other == k.by) {
+		return c == k.by
+	}
+	return c.served < other.served
+}
+
+func (s *Server) nextUndealt(now time.Time) (t undealtTurn) {
+	since := s.config.Undealt()
+	if since == 0 {
+		return t
+	}
+	link := s.env.Link()
+	t.room = link.BulkBacklog <= fullBacklog && !s.outflow.fills(now, link.Up, s.clients)
+	for _, c := range s.clients {
+		t.room = t.room && !slices.ContainsFunc(c.reading, s.isUndealt)
+		// A peer that does not read must not hold up the rest.
+		if len(c.queue) == 0 || (c.unsent > 0 && !now.Before(c.overdueAt)) {
+			continue
+		}
+		j := c.queue[0]
+		if !s.isUndealt(j) || j.lowest < since || s.copiesOf(j).count >= heldCopies {
+			continue
+		}
+		if t.first == nil || j.lowest < t.oldest || (j.lowest == t.oldest && s.precedes(c, t.first, now)) {
+			t.oldest, t.first = j.lowest, c
+		}
+	}
+	return t
+}
+
+// outflow is the pace at which answers leave. Link.BulkBacklog leaves out an answer
+// whose window holds it back, which on a full link it mostly does.
+type outflow struct {
+	since time.Time // the present period
+	bytes int       // that have left in it
+	slow  bool      // in the last period, and no answer has begun since
+}
+
+// fills reports that the answers under way keep the uplink full for a while. Those of slow peers do not.
+func (o *outflow) fills(now time.Time, uplink float64, clients []*client) bool {
+	waiting := 0
+	for _, c := range clients {
+		o.bytes, c.metered, waiting = o.bytes+c.metered-c.unsent, c.unsent, waiting+c.unsent
+	}
+	if took := now.Sub(o.since); took >= outflowPeriod {
+		*o = outflow{since: now, slow: float64(o.bytes) < fillingShare*uplink*took.Seconds()}
+	}
+	return !o.slow && float64(waiting) > uplink*fullBacklog.Seconds()
+}
+
+// noteCopies takes in an answer that has just been handed to a peer's stream.
+func (s *Server) noteCopies(c *client, j *job, answer wire.Message) {
+	if !s.isUndealt(j) {
+		return
+	}
+	now, link := s.env.Now(), s.env.Link()
+	if len(s.copies) >= maxCopied {
+		maps.DeleteFunc(s.copies, func(_ chain.Ref, old copies) bool { return now.Sub(old.leftAt) > rationTime })
+	}
+	if s.copies == nil {
+		s.copies = make(map[chain.Ref]copies)
+	}
+	takes := func(bytes int) time.Duration { return time.Duration(float64(bytes) / link.Up * float64(time.Second)) }
+	leftAt := now.Add(takes(c.unsent + wire.Size(answer)))
+	s.outflow = outflow{since: now}
+	c.overdueAt = now.Add(fullBacklog + 2*takes(wire.Size(answer)))
+	asked := j.request.(*wire.GetPayloads)
+	for _, want := range asked.Wants[:wantsMet(asked, answer.(*wire.Payloads))] {
+		known := s.copies[want.Block]
+		if (!want.Body && !want.Diff) || known.count >= heldCopies || len(s.copies) >= 2*maxCopied {
+			continue
+		}
+		s.copies[want.Block] = copies{known.count + 1, leftAt, c.overdueAt.Add(passOnTime)}
+		if known.count == 0 {
+			if s.carried.by != c {
+				s.carried.by, s.carried.since = c, now
+			}
+			s.carried.next, s.carried.until = want.Block.Height+1, leftAt
+		}
+	}
+}

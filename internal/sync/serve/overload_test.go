@@ -1,0 +1,72 @@
+package serve
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/wire"
+)
+
+const undealt = topHeight - 100
+
+// overloaded is a publisher whose uplink takes a second for a block, with some peers.
+func overloaded(peers int) (b *bench, askers []*machine.Peer) {
+	b = newBench(Config{Undealt: func() uint64 { return undealt }})
+	b.up = blockBytes
+	for i := range peers {
+		askers = append(askers, &machine.Peer{Group: uint64(i)})
+	}
+	return b, askers
+}
+
+func TestAnOverloadedPublisherSendsTheOldestBlockFirst(t *testing.T) {
+	b, peers := overloaded(3)
+	b.backlog = time.Second
+	for i, p := range peers {
+		b.ask(p, undealt+2-uint64(i), false)
+	}
+	b.run(100 * time.Millisecond)
+	b.backlog = 0
+	for b.answers(peers...) == 0 {
+		b.run(time.Millisecond)
+	}
+	if b.answers(peers[2]) != 1 {
+		t.Error("a later block was sent first")
+	}
+}
+
+func TestAnOverloadedPublisherSendsABlockOnceAndNamesTheNext(t *testing.T) {
+	b, peers := overloaded(2)
+	b.ask(peers[0], undealt, false)
+	b.run(time.Second)
+	b.ask(peers[1], undealt, false)
+	b.run(time.Second)
+	if m, ok := b.replies[peers[1]][0].(*wire.Refusal); !ok || m.Why != wire.Busy || m.Fresh != undealt+1 {
+		t.Errorf("the second asker was sent a %s", b.replies[peers[1]][0].Kind())
+	}
+}
+
+func TestPeersThatSwallowAnOverloadedPublishersBlockHoldItUpForUnderAMinute(t *testing.T) {
+	b, peers := overloaded(6)
+	honest, began := peers[5], b.now
+	for b.answers(honest) == 0 {
+		for _, p := range peers {
+			b.ask(p, undealt, false)
+		}
+		if b.run(500 * time.Millisecond); b.now.Sub(began) > time.Minute {
+			t.Fatal("the last asker is still refused")
+		}
+	}
+}
+
+func TestAPeerThatDoesNotReadHoldsUpAnOverloadedPublisherForAMoment(t *testing.T) {
+	b, peers := overloaded(2)
+	b.deaf = peers[0]
+	b.ask(b.deaf, undealt, false)
+	b.run(300 * time.Millisecond)
+	b.ask(peers[1], undealt+1, false)
+	if b.run(time.Second); b.answers(peers[1]) != 1 {
+		t.Error("the next block has not been sent")
+	}
+}
