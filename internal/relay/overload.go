@@ -76,7 +76,10 @@ func (w *window) resumeDealing() {
 		return
 	}
 	unsent := slices.DeleteFunc(slices.Clone(w.attempts), func(a *attempt) bool {
-		return !a.undealt || (a.header != nil && w.config.Served(a.header.Ref()))
+		if a.header == nil {
+			return !a.undealt || now.Sub(a.activeAt) > caughtUpTime // it may never be sealed
+		}
+		return !a.undealt || w.config.Served(a.header.Ref())
 	})
 	var undealt []*part
 	bytes := 0.0

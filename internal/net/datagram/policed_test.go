@@ -13,7 +13,7 @@ func TestALimitOnUDPDoesNotSlowAPeerOnTCP(t *testing.T) {
 	h := newHub(t, 3e6/8, 10, 0)
 	overTCP, far := h.connect(h.node, h.newNode(), false)
 	for range 5 {
-		h.block(4)
+		h.block(24)
 	}
 	overTCP.send(History, 1, 1<<20)
 	for began := h.now; len(far.got[History]) == 0; h.block(4) {

@@ -79,47 +79,34 @@ type carried struct {
 	until time.Time // when that should have left
 }
 
-// undealtTurn says which request for undealt blocks may begin.
-type undealtTurn struct {
-	room   bool
-	oldest uint64  // the lowest height that a request with precedence asks for, or zero
-	first  *client // whose request that is
+// hasRoomForUndealt reports that another answer of such blocks would not slow those that have begun.
+func (s *Server) hasRoomForUndealt(now time.Time) bool {
+	if s.config.Undealt() == 0 {
+		return true
+	}
+	link := s.env.Link()
+	reading := slices.ContainsFunc(s.clients, func(c *client) bool { return slices.ContainsFunc(c.reading, s.isUndealt) })
+	return !s.outflow.fills(now, link.Up, s.clients) && link.BulkBacklog <= fullBacklog && !reading
 }
 
-func (t undealtTurn) admits(c *client, j *job) bool {
-	return t.room && (t.first == nil || t.first == c || j.lowest < t.oldest)
+// goesByAge reports that a request is for all of a block that is scarce. Of those, only the one for the oldest takes a turn.
+func (s *Server) goesByAge(j *job) bool {
+	if !s.isUndealt(j) || j.lowest < s.config.Undealt() || s.copiesOf(j).count >= heldCopies {
+		return false
+	}
+	first := j.request.(*wire.GetPayloads).Wants[0]
+	return first.Block.Height == j.lowest && first.Body && first.Diff && s.chain.Header(first.Block) != nil
 }
 
-// precedes decides between two peers that ask for the same block.
+// precedes decides between two peers whose next requests go by age.
 func (s *Server) precedes(c, other *client, now time.Time) bool {
+	if own, others := c.queue[0].lowest, other.queue[0].lowest; own != others {
+		return own < others
+	}
 	if k := s.carried; now.Sub(k.since) < tenure && (c == k.by || other == k.by) {
 		return c == k.by
 	}
 	return c.served < other.served
-}
-
-func (s *Server) nextUndealt(now time.Time) (t undealtTurn) {
-	since := s.config.Undealt()
-	if since == 0 {
-		return t
-	}
-	link := s.env.Link()
-	t.room = link.BulkBacklog <= fullBacklog && !s.outflow.fills(now, link.Up, s.clients)
-	for _, c := range s.clients {
-		t.room = t.room && !slices.ContainsFunc(c.reading, s.isUndealt)
-		// A peer that does not read must not hold up the rest.
-		if len(c.queue) == 0 || (c.unsent > 0 && !now.Before(c.overdueAt)) {
-			continue
-		}
-		j := c.queue[0]
-		if !s.isUndealt(j) || j.lowest < since || s.copiesOf(j).count >= heldCopies {
-			continue
-		}
-		if t.first == nil || j.lowest < t.oldest || (j.lowest == t.oldest && s.precedes(c, t.first, now)) {
-			t.oldest, t.first = j.lowest, c
-		}
-	}
-	return t
 }
 
 // outflow is the pace at which answers leave. Link.BulkBacklog leaves out an answer
@@ -157,14 +144,14 @@ func (s *Server) noteCopies(c *client, j *job, answer wire.Message) {
 	takes := func(bytes int) time.Duration { return time.Duration(float64(bytes) / link.Up * float64(time.Second)) }
 	leftAt := now.Add(takes(c.unsent + wire.Size(answer)))
 	s.outflow = outflow{since: now}
-	c.overdueAt = now.Add(fullBacklog + 2*takes(wire.Size(answer)))
+	overdueAt := now.Add(fullBacklog + 2*takes(wire.Size(answer)))
 	asked := j.request.(*wire.GetPayloads)
 	for _, want := range asked.Wants[:wantsMet(asked, answer.(*wire.Payloads))] {
 		known := s.copies[want.Block]
-		if (!want.Body && !want.Diff) || known.count >= heldCopies || len(s.copies) >= 2*maxCopied {
+		if !want.Body || !want.Diff || known.count >= heldCopies || len(s.copies) >= 2*maxCopied {
 			continue
 		}
-		s.copies[want.Block] = copies{known.count + 1, leftAt, c.overdueAt.Add(passOnTime)}
+		s.copies[want.Block] = copies{known.count + 1, leftAt, overdueAt.Add(passOnTime)}
 		if known.count == 0 {
 			if s.carried.by != c {
 				s.carried.by, s.carried.since = c, now

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/machine"
 	"github.com/tessel-network/tessel/wire"
 )
@@ -20,11 +21,16 @@ func overloaded(peers int) (b *bench, askers []*machine.Peer) {
 	return b, askers
 }
 
+func (b *bench) askWhole(p *machine.Peer, height uint64) {
+	b.lastID++
+	b.Received(p, &wire.GetPayloads{ID: b.lastID, Wants: []wire.Want{{Block: chain.Ref{Height: height}, Body: true, Diff: true}}})
+}
+
 func TestAnOverloadedPublisherSendsTheOldestBlockFirst(t *testing.T) {
 	b, peers := overloaded(3)
 	b.backlog = time.Second
 	for i, p := range peers {
-		b.ask(p, undealt+2-uint64(i), false)
+		b.askWhole(p, undealt+2-uint64(i))
 	}
 	b.run(100 * time.Millisecond)
 	b.backlog = 0
@@ -38,9 +44,9 @@ func TestAnOverloadedPublisherSendsTheOldestBlockFirst(t *testing.T) {
 
 func TestAnOverloadedPublisherSendsABlockOnceAndNamesTheNext(t *testing.T) {
 	b, peers := overloaded(2)
-	b.ask(peers[0], undealt, false)
+	b.askWhole(peers[0], undealt)
 	b.run(time.Second)
-	b.ask(peers[1], undealt, false)
+	b.askWhole(peers[1], undealt)
 	b.run(time.Second)
 	if m, ok := b.replies[peers[1]][0].(*wire.Refusal); !ok || m.Why != wire.Busy || m.Fresh != undealt+1 {
 		t.Errorf("the second asker was sent a %s", b.replies[peers[1]][0].Kind())
@@ -52,7 +58,7 @@ func TestPeersThatSwallowAnOverloadedPublishersBlockHoldItUpForUnderAMinute(t *t
 	honest, began := peers[5], b.now
 	for b.answers(honest) == 0 {
 		for _, p := range peers {
-			b.ask(p, undealt, false)
+			b.askWhole(p, undealt)
 		}
 		if b.run(500 * time.Millisecond); b.now.Sub(began) > time.Minute {
 			t.Fatal("the last asker is still refused")
@@ -63,10 +69,25 @@ func TestPeersThatSwallowAnOverloadedPublishersBlockHoldItUpForUnderAMinute(t *t
 func TestAPeerThatDoesNotReadHoldsUpAnOverloadedPublisherForAMoment(t *testing.T) {
 	b, peers := overloaded(2)
 	b.deaf = peers[0]
-	b.ask(b.deaf, undealt, false)
+	b.askWhole(b.deaf, undealt)
 	b.run(300 * time.Millisecond)
-	b.ask(peers[1], undealt+1, false)
+	b.askWhole(peers[1], undealt+1)
 	if b.run(time.Second); b.answers(peers[1]) != 1 {
 		t.Error("the next block has not been sent")
+	}
+}
+
+func TestRequestsThatBringNothingDoNotHoldUpAnOverloadedPublisher(t *testing.T) {
+	b, peers := overloaded(2)
+	for range 20 {
+		for range maxQueued / 2 {
+			b.lastID++
+			b.Received(peers[0], &wire.GetPayloads{ID: b.lastID, Wants: []wire.Want{{Block: chain.Ref{Height: undealt}}}})
+		}
+		b.askWhole(peers[1], undealt+1)
+		b.run(50 * time.Millisecond)
+	}
+	if b.answers(peers[1]) != 1 {
+		t.Errorf("the other peer got %d answers", b.answers(peers[1]))
 	}
 }
