@@ -353,6 +353,8 @@ const (
 	// It deals again once that would take under resumeShare of its uplink, as a mean over demandTime.
 	resumeShare = 0.9
 	demandTime  = 10 * time.Second
+	// With ampleCopies times that room, as after a wrong estimate, its blocks are served like any others meanwhile.
+	ampleCopies = 4
 	// Its peers must by then have fetched all but the blocks of the last caughtUpTime, which is above their wait for the relay.
 	caughtUpTime = 3 * stallTimeout / 2
 )
@@ -438,4 +440,7 @@ const (
 	spareWindowBytes = 72 << 20
 	maxAttempts      = 256
 	maxWindowBytes   = 96 << 20
+	// A child whose queue has not drained for longestUndrained loses the chunks of a block that leaves the window.
+	// That is about the least time for which the window holds one.
+	longestUndrained = 2 * time.Second
 )

@@ -58,5 +58,5 @@ func (m *mesh) pushUp(pt *part, c *wire.Chunk, from *peer) {
 	if p == m.parents[stripe] {
 		pt.arrivals.cancelled |= segment.Only(stripe) // it will not send that back
 	}
-	m.push(p, pt, c, priority(1, pt, 0))
+	m.push(p, c, priority(1, pt, 0))
 }

@@ -114,7 +114,7 @@ func (u *uplink) pushWhole(p *peer, pt *part) {
 		tier = 0
 	}
 	pt.served.add(p, segment.All)
-	u.push(p, pt, &wire.Chunk{Chunk: pt.whole.Whole()}, priority(tier, pt, 0))
+	u.push(p, &wire.Chunk{Chunk: pt.whole.Whole()}, priority(tier, pt, 0))
 }
 
 // reviewWholes decides whether the publisher deals small segments whole, which it does
@@ -230,6 +230,6 @@ func (pb *publisher) pushWhole(pt *part, s *segment.Segment) {
 			tier = 1
 		}
 		pt.served.add(p, segment.All)
-		pb.host.push(p, pt, &wire.Chunk{Chunk: s.Whole()}, priority(tier, pt, i))
+		pb.host.push(p, &wire.Chunk{Chunk: s.Whole()}, priority(tier, pt, i))
 	}
 }

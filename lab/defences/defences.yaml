@@ -1407,7 +1407,7 @@
   always: 'left <= 0'
   test: TestAPeerThatWithholdsBlocksGetsEverFewerStatesOutOfANode
 - name: A subscriber that does not read keeps no segment beyond the window
-  never: '!p.child.drainedAt.After(a.pushedAt)'
+  never: 'w.env.Now().Sub(p.child.drainedAt) > longestUndrained'
   test: TestNoChunkWaitsForASubscriberOnceItsSegmentHasLeftTheWindow
 - name: Answers on plain streams wait for the uplink
   never: 'l.id == wire.Bulk && !l.awaitTurn(s, len(part))'
