@@ -50,7 +50,7 @@ On a network that is not overloaded none of this acts. With it alone, the stream
 | Try | What happened |
 |---|---|
 | Only pausing the dealing | 4 to 14 blocks gained, of 50 sent. Nodes asked for random blocks, and for the same ones |
-| `BulkBacklog` as the sign of a full uplink | It reads zero while a window holds an answer back. Two answers shared the link, the hold on the first ran out, and every block left twice: 62% against 89%, with full blocks at 0.5 times |
+| `BulkBacklog` as the sign of a full uplink | It reads zero while a window holds an answer back. Two answers shared the link, the hold on the first ran out, and every block left twice: 62% against 84%, with full blocks at 0.5 times |
 | Waiting for each answer to leave | Slow peers then held the turn. Now a second answer begins if under half of the link is in use |
 | No preference among askers | Two peers took turns, and each flow started anew: 93% at 1.1 times |
 | One peer for all first copies | Best among 12 nodes. Among 36 with 20 Mbit/s up, that peer was 20 blocks ahead of the rest and sent each five times, and the network never caught up |

@@ -19,11 +19,11 @@ Those chunks go before all answers, so no block was ever mended. Stopping the de
 A publisher whose queue keeps growing deals no new block (`relay/overload.go`). Its server sends each block once, the oldest first, to peers in turn (`serve/overload.go`), and nodes ask it in order.
 It deals again once the chunks fit and the backlog has left. `doctor` says `overloaded-publisher`, there and at the other nodes. [The design](../overloaded-publisher.md) has the sweep, and what was tried.
 
-REAL08
+With the scripts, on real processes: in `net/08` the last head gains 45 blocks of the 48 that were sent, and in `net/09` all nodes stay within about a second.
 
 ## Tests
 
-`steady.TestHeadsAdvanceAtThePaceOfAPublisherThatIsTooThinForTheChain` and `steady.TestNodesStayAtTheTipBehindAPublisherThatIsTooThinForChunks` were seen to fail without the fix. `serve/overload_test.go` holds the server's rules.
+`steady.TestHeadsAdvanceAtThePaceOfAPublisherThatIsTooThinForTheChain` and `steady.TestNodesStayAtTheTipBehindAPublisherThatIsTooThinForChunks` hold four cases of the sweep, which gained next to nothing without the fix. `serve/overload_test.go` holds the server's rules.
 
 ## Cost
 

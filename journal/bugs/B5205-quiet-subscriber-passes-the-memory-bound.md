@@ -14,7 +14,7 @@ A chunk that a node has rebuilt or published keeps its whole segment alive. It c
 
 ## Fix
 
-When the window drops a block, it recalls that block's chunks from every peer whose queue has not drained since. That covers streams and datagrams. REAL05
+When the window drops a block, it recalls that block's chunks from every peer whose queue has not drained for 2 s. That covers streams and datagrams. The script's node now peaks at 276 MiB.
 
 A publisher does not do so, since what waits there may be the only copy. Three ways were tried on seed 7 of the streamed `group-failover`: always, for inbound peers only, and only while the uplink has no backlog. Each left a block 8 s late or worse, against 2.9 s.
 Its window holds only 2 s there. Left to try: copy a waiting chunk out of its segment, and charge the copy to the peer.
