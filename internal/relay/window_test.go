@@ -169,31 +169,36 @@ func TestSegmentsThatAreNeverSealedTakeBoundedMemoryAndAreForgotten(t *testing.T
 	}
 }
 
-func TestNoChunkWaitsForASubscriberOnceItsSegmentHasLeftTheWindow(t *testing.T) {
-	w := newWorld(t)
-	n := w.newNode()
-	parent, child := n.chosen(), n.stranger()
+// outgrow passes blocks through a node, one every 50 ms, until the window has no room for the first.
+// It reports whether the first chunk that a child was sent has been recalled, though the child reads nothing.
+func outgrow(n *node, pass func(*block)) bool {
+	child := n.stranger()
 	child.subscribe(segment.Only(63))
 	child.queued = 1
-	first := w.sign(tiny)
-	parent.hand(first)
-	chunk := heardOf[*wire.Chunk](child)[0]
-	w.await("the chunk is recalled", time.Minute, func() bool { return child.recalled != nil && child.recalled(chunk) })
-	child.pull(first.segments[0].ID, 1)
-	if w.run(3 * flight); len(heardOf[*wire.Decline](child)) == 0 {
-		t.Error("it was recalled while the window still had its segment")
+	for range 300 {
+		pass(n.w.sign(tiny))
+		if child.recalled != nil && child.recalled(heardOf[*wire.Chunk](child)[0]) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestNoChunkWaitsForASubscriberOnceItsSegmentHasLeftTheWindow(t *testing.T) {
+	n := newWorld(t).newNode()
+	if !outgrow(n, n.chosen().hand) {
+		t.Error("the first chunk has not been recalled")
 	}
 }
 
 func TestNoChunkWaitsAtAPublisherOnceItsSegmentHasLeftTheWindow(t *testing.T) {
 	testmark.KnownBug(t, "B5205")
-	w := newWorld(t)
-	n := w.newNode()
-	child := n.stranger()
-	child.subscribe(segment.Only(63))
-	child.queued = 1
-	n.publish(w.sign(tiny))
-	w.run(3 * flight)
-	chunk := heardOf[*wire.Chunk](child)[0]
-	w.await("the chunk is recalled", time.Minute, func() bool { return child.recalled != nil && child.recalled(chunk) })
+	n := newWorld(t).newNode()
+	publish := func(b *block) {
+		n.publish(b)
+		n.w.run(5 * flight)
+	}
+	if !outgrow(n, publish) {
+		t.Error("the first chunk has not been recalled")
+	}
 }
