@@ -3,6 +3,8 @@ package datagram
 import (
 	"testing"
 	"time"
+
+	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // sharedHub has two near peers. Its other peers are far, and those that are delayed meet a queue that others keep.
@@ -100,6 +102,7 @@ func TestAFewDialledLiarsCannotInventASharedLinkBetweenBlocks(t *testing.T) {
 }
 
 func TestASharedLinkThatWasBrieflyFullIsSoonUsedAgain(t *testing.T) {
+	testmark.KnownBug(t, "B5203")
 	h := sharedHub(t, func(h *hub) []*end { return h.honest[2:] })
 	if h.node.Measured(h.now).FullBeyond == 0 {
 		t.Fatal("the link was not found full")

@@ -79,14 +79,29 @@ type carried struct {
 	until time.Time // when that should have left
 }
 
-// hasRoomForUndealt reports that another answer of such blocks would not slow those that have begun.
-func (s *Server) hasRoomForUndealt(now time.Time) bool {
+// roomInOverload reports whether an answer of undealt blocks would not slow those that have begun, and the same of old data.
+// That has only what undealt blocks leave, so it never holds one up for longer than they share the link.
+func (s *Server) roomInOverload(now time.Time) (undealt, old bool) {
 	if s.config.Undealt() == 0 {
-		return true
+		return true, true
 	}
-	link := s.env.Link()
-	reading := slices.ContainsFunc(s.clients, func(c *client) bool { return slices.ContainsFunc(c.reading, s.isUndealt) })
-	return !s.outflow.fills(now, link.Up, s.clients) && link.BulkBacklog <= fullBacklog && !reading
+	link, waiting := s.env.Link(), 0
+	undealt, old = !s.outflow.fills(now, link.Up, s.clients), link.BulkBacklog <= fullBacklog
+	for _, c := range s.clients {
+		undealt = undealt && !slices.ContainsFunc(c.reading, s.isUndealt)
+		old = old && !slices.ContainsFunc(c.reading, s.isOld) && (len(c.queue) == 0 || !s.goesByAge(c.queue[0]))
+		if !c.carries {
+			waiting += c.unsent
+		}
+	}
+	// BulkBacklog does not say whose answers wait.
+	sendsOld := float64(waiting) > link.Up*fullBacklog.Seconds()
+	return undealt && (sendsOld || link.BulkBacklog <= fullBacklog), undealt && old && (!sendsOld || s.outflow.slow)
+}
+
+// isOld reports that a request is for state, or for blocks that are not undealt.
+func (s *Server) isOld(j *job) bool {
+	return j.request.Kind() != wire.KindGetHeaders && !s.isUndealt(j)
 }
 
 // goesByAge reports that a request is for all of a block that is scarce. Of those, only the one for the oldest takes a turn.
@@ -117,11 +132,13 @@ type outflow struct {
 	slow  bool      // in the last period, and no answer has begun since
 }
 
-// fills reports that the answers under way keep the uplink full for a while. Those of slow peers do not.
+// fills reports that the answers of undealt blocks keep the uplink full for a while. Those of slow peers do not.
 func (o *outflow) fills(now time.Time, uplink float64, clients []*client) bool {
 	waiting := 0
 	for _, c := range clients {
-		o.bytes, c.metered, waiting = o.bytes+c.metered-c.unsent, c.unsent, waiting+c.unsent
+		if o.bytes, c.metered = o.bytes+c.metered-c.unsent, c.unsent; c.carries {
+			waiting += c.unsent
+		}
 	}
 	if took := now.Sub(o.since); took >= outflowPeriod {
 		*o = outflow{since: now, slow: float64(o.bytes) < fillingShare*uplink*took.Seconds()}
@@ -131,7 +148,11 @@ func (o *outflow) fills(now time.Time, uplink float64, clients []*client) bool {
 
 // noteCopies takes in an answer that has just been handed to a peer's stream.
 func (s *Server) noteCopies(c *client, j *job, answer wire.Message) {
-	if !s.isUndealt(j) {
+	if j.request.Kind() == wire.KindGetHeaders {
+		return
+	}
+	s.outflow = outflow{since: s.env.Now()}
+	if c.carries = s.isUndealt(j); !c.carries {
 		return
 	}
 	now, link := s.env.Now(), s.env.Link()
@@ -143,7 +164,6 @@ func (s *Server) noteCopies(c *client, j *job, answer wire.Message) {
 	}
 	takes := func(bytes int) time.Duration { return time.Duration(float64(bytes) / link.Up * float64(time.Second)) }
 	leftAt := now.Add(takes(c.unsent + wire.Size(answer)))
-	s.outflow = outflow{since: now}
 	overdueAt := now.Add(fullBacklog + 2*takes(wire.Size(answer)))
 	asked := j.request.(*wire.GetPayloads)
 	for _, want := range asked.Wants[:wantsMet(asked, answer.(*wire.Payloads))] {

@@ -91,3 +91,16 @@ func TestRequestsThatBringNothingDoNotHoldUpAnOverloadedPublisher(t *testing.T) 
 		t.Errorf("the other peer got %d answers", b.answers(peers[1]))
 	}
 }
+
+func TestOldBlocksGetOnlyWhatAnOverloadedPublishersNewOnesLeave(t *testing.T) {
+	b, peers := overloaded(2)
+	b.final, b.deaf = undealt-1, peers[0]
+	b.askWhole(b.deaf, 1)
+	b.run(100 * time.Millisecond)
+	b.backlog = time.Second
+	b.askWhole(b.deaf, 2)
+	b.askWhole(peers[1], undealt)
+	if b.run(100 * time.Millisecond); b.answers(peers[1]) != 1 || len(b.unread) != 1 {
+		t.Errorf("%d new blocks have been sent, and %d old ones", b.answers(peers[1]), len(b.unread))
+	}
+}
