@@ -20,7 +20,7 @@ At `695a081f`:
 | 300 KB, 1 s | 0%, 180 s | 0%, 180 s | 0%, 180 s | 0%, 179 s | 1.2 s | 0.9 s | 0.8 s |
 | 1,040 KB, 2 s | 0%, 180 s | 0%, 180 s | 0%, 180 s | 0%, 180 s | 1.9 s | 1.4 s | 1.1 s |
 
-Now:
+With the design below. The last two rows of what was tried came later, and the sweep was not run again:
 
 | Blocks | 0.5 | 0.8 | 1.1 | 1.3 | 1.5 | 2 | 3 |
 |---|---|---|---|---|---|---|---|
@@ -33,12 +33,12 @@ Now:
 | 300 KB, 1 s | 83%, 110 s | 86%, 72 s | 105%, 34 s | 3.3 s | 1.2 s | 0.9 s | 0.8 s |
 | 1,040 KB, 2 s | 87%, 110 s | 85%, 66 s | 92%, 33 s | 100%, 9 s | 2.0 s | 1.4 s | 1.1 s |
 
-The aim is not met in two corners. Links of under about 700 kbit/s are filled by upkeep (B5201). And where the chunks nearly fit, as with 40 KB at 1.5 times, the publisher tries dealing again, and each failed trial costs the nodes some seconds. Those trials grow rarer.
+The aim is not met everywhere. Links of under about 700 kbit/s are filled by upkeep (B5201). And where the chunks nearly fit, as with 40 KB at 1.5 times and 17.5 KB at 2, the publisher tries dealing again, and each failed trial costs the nodes some seconds. Those trials grow rarer.
 
 ## The design
 
 1. **The verdict** (`relay/overload.go`). The publisher keeps its own account of the queue that dealing makes, so no peer can fill it. It stops dealing if that has grown for two periods and is over 2 s. It also stops if dealing takes 60% of the link while most peers wait for missed blocks.
-2. **One copy, in order** (`serve/overload.go`). One answer leaves at a time, for the lowest block. Other askers are refused for 15 s, and are told the next height. Each peer gets first copies for 2 s.
+2. **One copy, in order** (`serve/overload.go`). One answer leaves at a time, for the lowest block. Other askers are refused for 15 s, and are told the next height. Each peer gets first copies for 2 s. Old blocks and state get only what is left.
 3. **Nodes ask in order,** and only for what no other peer lists (`fetch/scarce.go`). Among themselves they still ask in random order.
 4. **Nodes stop waiting for the relay** once they have heard of the overload and get no chunk. They then send statuses, so that peers know who has what.
 5. **Dealing resumes** when it fits in 90% of the link and under a second of it is unsent. That rest is dealt first. The verdict stands for 10 s at least, and four times as long each time that it soon recurs.
@@ -58,12 +58,13 @@ On a network that is not overloaded none of this acts. With it alone, the stream
 | Asking all peers in order | They all wanted the same block of the same holder |
 | Resuming with 4 s of blocks unsent, or unserved | They had to be fetched behind the new chunks, and the overload began again every 20 s |
 | Holding blocks back however wide the link | Liars lowered the estimate until the verdict fell, and then kept the first copies from nodes on an idle link |
+| Gating only the new blocks | A model, as a tester, had one reader of history keep the link full, and heads gained 15 of 75 blocks. Four newcomers also counted as a late network, and brought the overload about |
 
 ## Where to go on
 
 - **Peers that keep their copies.** In a real overload they delay a block by up to three holds, and nothing is remembered against them. The publisher should prefer peers whose earlier copies were not asked for again. No test runs that attack on a whole network.
 - **B5202.** Whole blocks spread slowly among thin uplinks. For large segments, 32 stripes cost as little as an answer, so the trees could carry the backlog.
 - **B5208 and B5207** have one cause: a single estimate of the uplink stands for all paths. Any change there draws the simulated tests anew, of which the streamed `group-failover`, `thin/no-udp` and world 20159 are the nearest to their bounds.
-- **B5205** at a publisher, and **B5201**.
+- **B5203**, **B5205** at a publisher, and **B5201**.
 - `grace`, `isSwamped` and `replaceQueuedChunks` are special cases of this rule, and so may be the server's own pace under a cap. None has been taken out yet, and neither have the open bugs of thin links been run again one by one.
 - In a trace, print the publisher's `Link()`, its verdict, and the height, peer and count of each copy. Timers that a trace sets draw the run anew.

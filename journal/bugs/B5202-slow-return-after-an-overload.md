@@ -14,6 +14,7 @@ With `695a081f` they were over 150 s behind two minutes later.
 1. When the uplink falls at once, the chunks that are queued by the time of the verdict expire in part. That wastes about 15 s of the link.
 2. Nodes pass on only whole blocks. With 20 Mbit/s up, a full block needs 15 to 20 s to reach 30 of them, and `spread` fills the gaps in random order.
 3. The first blocks that are dealt again compete with that backlog.
+4. Where the chunks nearly fit, a return to dealing can fail. In the sweep that cost up to 17 s of lag, with 40 KB blocks at 1.5 times their rate.
 
 ## Left to try
 

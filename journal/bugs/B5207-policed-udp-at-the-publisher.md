@@ -19,7 +19,7 @@ Heads advance, since B5200 is fixed. An overloaded publisher's path is judged by
 ## What is left
 
 The publisher has one estimate of its uplink, which the policer sets, and which paces its tunnels too. It also prefers roots on UDP. So each return to dealing ends in another overload.
-In two runs of the script the lag went up and down between 7 and 62 s, although both passed it. Left to try: an estimate for each transport.
+In three runs of the script the lag went up and down between 2 and 62 s, although all passed it. Left to try: an estimate for each transport.
 
 ## Tests
 

@@ -1,4 +1,4 @@
-// Package backoff times a verdict that hides its own evidence, such as that a link is full, once the node spares that link.
+// Package backoff times a verdict that hides its own evidence, such as that a link is too thin, once the node spares that link.
 // Only dropping the verdict shows whether it still holds. So it is soon dropped, and stands longer only if it soon recurs.
 package backoff
 
