@@ -1,8 +1,6 @@
 # B5419. A pruned log that is put back is deleted again
 
-**Open.** A start deletes logs of blocks that the node had pruned and an operator has put back, even with `--history all`. Keep the backup, and restore the whole directory instead.
-
-Kind: data. Promise: 2: P13.
+**Fixed.** A start deletes only the logs that its manifest names as retired. It leaves any other, and says so.
 
 ## How it showed
 
@@ -11,8 +9,12 @@ A model, as a tester of [B5402](B5402-log-that-is-put-back.md), found it on real
 ## Cause
 
 The saved retention never falls, so the node wants none of their records, and takes the logs for ones that were pruned just before a crash.
-A fix would have the manifest name the logs that it retires, and delete only those. It has not been tried.
 
 ## Test
 
-`blockstore.TestAPrunedLogThatIsPutBackIsNotDeleted` is expected to fail.
+`blockstore.TestAPrunedLogThatIsPutBackIsNotDeleted` failed without the fix.
+
+## Cost
+
+Such a log is not used either, since retention never falls: restore the whole directory to get those blocks back. After a crash amid pruning, a directory of an earlier release may keep up to four logs until they are moved away.
+After a kill just after pruning, the manifest still names the last four at most, so start and stop the node once before you put those back.

@@ -23,6 +23,8 @@ type manifest struct {
 	Kept     map[segment]keptExtent
 	Pages    map[uint64]uint64 // the generation of each
 	Progress Progress
+	// Retired are deleted just after this is saved. A start deletes no other segment, which somebody must have put back.
+	Retired []segment `json:",omitempty"`
 }
 
 // seal ends the active segment.
@@ -51,7 +53,7 @@ func (s *Store) checkpoint(retired []segment) error {
 	if err != nil {
 		return err
 	}
-	m := manifest{Next: s.last + 1, Sealed: sealed, Kept: s.keptFiles, Pages: pages, Progress: s.Progress()}
+	m := manifest{Next: s.last + 1, Sealed: sealed, Kept: s.keptFiles, Pages: pages, Progress: s.Progress(), Retired: slices.Concat(retired, s.unused)}
 	if s.active != nil {
 		m.Next, m.Active = s.active.segment, true
 	}
@@ -69,8 +71,8 @@ func (s *Store) checkpoint(retired []segment) error {
 			s.keptPages.Store(seg, extent.Pages)
 		}
 	}
-	retired, s.unused = append(retired, s.unused...), nil
-	for _, seg := range retired {
+	s.unused = nil
+	for _, seg := range m.Retired {
 		if err := s.logs.remove(seg); err != nil {
 			return err
 		}
@@ -194,7 +196,7 @@ func (s *Store) recover(genesis chain.Hash, witness string) error {
 	if err != nil {
 		return err
 	}
-	retired = slices.DeleteFunc(retired, func(seg segment) bool { return slices.Contains(returned, seg) || !s.logs.wrote(seg) })
+	retired = slices.DeleteFunc(retired, func(seg segment) bool { return slices.Contains(returned, seg) || !s.isLeftOver(m, seg) })
 	if err := s.endRecovery(replayed, doubtful, lost, retired); err != nil {
 		return err
 	}

@@ -53,6 +53,15 @@ func (s *Store) findReturned(m manifest, unlisted []segment) (returned []segment
 	return returned, nil
 }
 
+// isLeftOver reports whether an unlisted segment that the node does not want was about to be deleted at a crash.
+func (s *Store) isLeftOver(m manifest, seg segment) bool {
+	if slices.Contains(m.Retired, seg) {
+		return s.logs.wrote(seg)
+	}
+	s.log.Warn("a file of blocks that this node has pruned, or never had, is neither used nor deleted; move it away", "file", s.logs.join(seg.name()))
+	return false
+}
+
 // summaries describes every segment that a manifest lists, in the order of segmentsIn.
 func (m manifest) summaries() (all []summary) {
 	for _, seg := range slices.Sorted(maps.Keys(m.Kept)) {

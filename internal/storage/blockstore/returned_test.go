@@ -97,7 +97,6 @@ func TestADiscardedBlockAmongLostHeightsIsNotTakenForOneThatWasPutBack(t *testin
 }
 
 func TestAPrunedLogThatIsPutBackIsNotDeleted(t *testing.T) {
-	testmark.KnownBug(t, "B5419")
 	fs := vfs.NewMem()
 	s := open(t, fs)
 	fill(t, s, 100, 1, keepAll)
