@@ -27,7 +27,7 @@ import (
 const (
 	retryPause = 200 * time.Millisecond
 	// refusalTime is how long a scan that has begun waits for its node, before it begins again at the next.
-	refusalTime  = 10 * time.Minute
+	refusalTime  = 2 * time.Minute
 	pageEntries  = 10_000
 	maxDoublings = 6
 )
@@ -100,6 +100,8 @@ func appliedOrCopied(ctx context.Context, db database, follower *client.Follower
 				refused := errors.Is(nodeErr, api.ErrNotLive) || errors.Is(nodeErr, api.ErrLimit)
 				if !refused || cursor == nil || time.Since(began) > refusalTime {
 					return page, nodeErr
+				} else if follower.Retrying != nil {
+					follower.Retrying(nodeErr)
 				}
 			}
 		})
