@@ -12,8 +12,13 @@ A find repeated, and passed with its trigger left out. Each has [a page](bugs/RE
 | The node, against the list of promises | the release | 5, and K4 | 238,000 messages of lying peers, and one recorded storm with 75 faults. 124 promises that no tester had exercised still were not |
 | The signers' new rules | the fixes | 2 | 129 faults of a group and 23 of a lone signer, with upgrades from the release, 12 restores and 15 overruled thefts |
 | Kept transactions, and `tessel-engine` | the fixes | 7 | three storms of 30,684 transactions. None had a drop, or ran on the last two fixes |
+| Rules records and freshness | the fixes | 6, two of them new | about 9,800 judged answers amid kills and changes of keys |
+| Storage and the tools | the fixes | 4, one of them new | 56 starts after power cuts, kills and pauses amid reorgs, on directories of the release, with 132,475 judged values |
+
+The fixes that these finds led to were run against the finder's script, but had no trial of their own.
 
 The testers of the fixes also read the tests that those had replaced. They found the successors as strict, but for small gaps. One is left among the signers': no test bounds for how long a leader signs on a branch that finality has ruled out.
+**The simulator's judge is looser,** for [B5600](bugs/B5600-a-thin-link-passed-for-withholding.md), and more so than it need be: it excuses a refusal for any peer's chunks, unverified and of any block.
 
 ## Leads
 
@@ -36,12 +41,15 @@ All are by reading, unless they say otherwise.
 - A drop that a leader has saved and not shared is made again by the next, which would end what its sender has had accepted in between.
 - A standby whose geth answers from an unwound branch may forget a copy as spent, since only heights are compared.
 - On starved cores a wallet had the receipt of its funding, and its next payment was rejected for lack of funds (seen once).
+- A member that had been upgraded from `695a081f` revived a dropped payment in one run of twelve after its fix (seen). The old member may have led.
+- A sender can have geth's pool emptied at every block, at a cost that has not been measured.
 - Not tried on the fixes: `--from`, blob and EIP-7702 transactions, slow or full disks, and the inbox's limits.
 
 **Clients**
 
 - A later record with a lower `finalHeight` makes a retired key good again for a verifier.
 - `client.SendTransaction` takes `{"result":false}` for success. A sequencer's error with an unknown code, such as one for a timeout, becomes a rejection.
+- A `Follower` takes any error of `Header` for "never seen", so on a stale node it may miss a `Rewind` after a revocation, or while finality stalls.
 - A node logs 200 bytes of a URL's error page, which may echo a secret in its path. The shipped nginx file keeps a stale node in turn.
 
 **The node**
@@ -49,3 +57,9 @@ All are by reading, unless they say otherwise.
 - `tessel_submitBlock` once succeeded for a block above a fork that finality had ruled out, at a node that probably could not link it (seen).
 - A thin newcomer once imported 3.3 MB of a state of 1.87 MB (seen).
 - Bans are saved, and idle connections timed, by the wall clock.
+- Segments, `storage/void.go`, `Certificate.SignedBy` and `clients/js` seem to lack the check for keys of small order.
+- A heavy header of a retired key that came before `finalHeight` stays in the tree, and may be fetched again and again.
+- One final block that is dated far ahead stops dates from counting for `maxFinalAge` in that run.
+- The state's own files once took the reserve of a full volume, which then could not be pruned (seen, in one of six).
+- An old log that is put back is indexed after the kept files, so its marks may outrank later ones.
+- With no state nothing is pruned, so a lower `--history` cannot make room for a damaged state's replacement.

@@ -1,6 +1,8 @@
 # B5419. A pruned log that is put back is deleted again
 
-**Fixed.** A start deletes only the logs that its manifest names as retired. It leaves any other, and says so.
+**Partly open.** Logs of blocks that a node had pruned are not used if you put them back, though they are no longer deleted. Restore the whole directory instead.
+
+Kind: lesser. Promise: 2: P13.
 
 ## How it showed
 
@@ -10,11 +12,15 @@ A model, as a tester of [B5402](B5402-log-that-is-put-back.md), found it on real
 
 The saved retention never falls, so the node wants none of their records, and takes the logs for ones that were pruned just before a crash.
 
+## Fix
+
+A start deletes only the logs that its manifest names as retired. It leaves any other, and says so. In the tester's script none of the four is deleted.
+
 ## Test
 
-`blockstore.TestAPrunedLogThatIsPutBackIsNotDeleted` failed without the fix.
+`blockstore.TestAPrunedLogThatIsPutBackIsNotDeleted` failed without the fix. `TestPrunedLogsThatArePutBackAreUsedAgain` shows what is left.
 
 ## Cost
 
-Such a log is not used either, since retention never falls: restore the whole directory to get those blocks back. After a crash amid pruning, a directory of an earlier release may keep up to four logs until they are moved away.
+After a crash amid pruning, a directory of an earlier release may keep up to four logs until they are moved away.
 After a kill just after pruning, the manifest still names the last four at most, so start and stop the node once before you put those back.

@@ -24,7 +24,7 @@ Such bytes give back only time that has passed, however many peers send them, an
 | Count only the answers for the awaited chain | In simulation the node still answered for 6 s at 0.6 Mbit/s. Chunks had filled its link, and then a block of the old branch that it had asked for. So chunks of the awaited chain count too, and on a full downlink any block that was asked for |
 | A least pace of 8 KiB a second | At 100 kbit/s it lapsed in 15 draws of 16, and at 150 in 8. With 1 KiB those are 5 and 2 of 10 |
 
-The simulator's checker excuses the same time, by the bytes that it sees on the network: signed chunks, and what honest peers send while they owe blocks. A hostile peer's answer excuses nothing there. The outside check is unchanged.
+The simulator's checker excuses the same time, by the bytes that it sees on the network: any chunks, and what honest peers send while they owe blocks. A hostile peer's answer excuses nothing there. The outside check is unchanged.
 
 ## What is left
 

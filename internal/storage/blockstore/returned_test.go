@@ -107,6 +107,24 @@ func TestAPrunedLogThatIsPutBackIsNotDeleted(t *testing.T) {
 	must(t, err)
 }
 
+func TestPrunedLogsThatArePutBackAreUsedAgain(t *testing.T) {
+	testmark.KnownBug(t, "B5419")
+	fs := vfs.NewMem()
+	s := open(t, fs)
+	puts := fill(t, s, 100, 1, keepAll)
+	keep, backups := Retention{From: 90}, map[string][]byte{}
+	for _, seg := range s.due(keep) {
+		backup, err := s.logs.read(seg.name())
+		backups[seg.name()] = backup
+		must(t, err)
+	}
+	must(t, s.Commit(&Batch{Progress: &Progress{Kept: keep}}), s.Compact(keep), s.Close())
+	for file, backup := range backups {
+		must(t, s.logs.replace(file, backup))
+	}
+	wantAll(t, fs, puts, 0)
+}
+
 func TestASoundCopyOfALogWhoseReplayMetABadSectorIsUsedAgain(t *testing.T) {
 	testmark.KnownBug(t, "B5420")
 	fs := vfs.NewCrashableMem()
