@@ -11,6 +11,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
+| [B5112](bugs/B5112-geth-offers-what-was-given-up.md) | If a signer's geth lacks the guide's `--txpool.nolocals`, a transaction that was given up while it waited can be executed later. Give it that flag. | open | P107 |
 | [B5600](bugs/B5600-a-thin-link-passed-for-withholding.md) | On a downlink of about 150 kbit/s or less, a node that fetches large blocks of a heavier chain can answer from its old head meanwhile. | partly open | 3: P25 |
 
 **These stop the chain or finality.**
@@ -49,7 +50,13 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B4074](bugs/B4074-a-thin-link-wins-a-trial-of-tcp.md) | A node with only 1.5 times the chain's rate, among peers that hold answers back, can move most of its peers to TCP for no gain, and is then up to 20 s behind for minutes. A wider link should avoid it. | open | 5: P42 |
 | [B4280](bugs/B4280-runs-outlast-thin-uplinks.md) | If a run of large blocks takes every node's uplink 8 s, nodes fall about 13 s behind, some twice that, and refuse queries, and then recover. Size the uplinks for the runs, and not for the mean. | open | 5: P42 |
 | [B4281](bugs/B4281-site-of-ten-falls-behind.md) | With blocks of 500 KB, ten nodes behind a link of 5.5 times the chain's rate can go live, and then fall over 100 s behind together. A wider link should avoid it. | open | 5: P42 |
+| [B5201](bugs/B5201-upkeep-fills-a-very-thin-publisher.md) | A publisher with under about 700 kbit/s and ten blocks a second can leave nodes behind, even at 1.5 times the chain's rate. | open | 5: P42 |
+| [B5202](bugs/B5202-slow-return-after-an-overload.md) | After the publisher's uplink has been too thin, nodes can need a minute longer to reach the tip than the backlog takes on that link. | open | 5: P42 |
+| [B5203](bugs/B5203-brief-congestion-costs-ten-minutes.md) | After a few seconds of a full uplink at a site, a far node that only this site supplies can be 3 to 5 s behind for ten minutes. | open | 5: P42 |
+| [B5207](bugs/B5207-policed-udp-at-the-publisher.md) | If the sequencer's node may send less UDP than the chain needs, nodes move to TCP but keep falling up to a minute behind. Run it with `--no-udp`. | partly open | 5: P42 |
+| [B5208](bugs/B5208-congested-region-stops-the-publishers-neighbours.md) | If most of the publisher's peers are behind one link that carries less than the chain, the nodes that do not cross it fall up to a minute behind too. | open | 5: P42 |
 | [B5416](bugs/B5416-extra-blocks-keep-a-download-waiting.md) | On a tight disk a skip can pause for room that the node's own extra blocks take. It says so, and goes on once space is freed or the node is restarted. | open | 5: P41 |
+| [B5420](bugs/B5420-replayed-log-is-not-read-again.md) | If the newest log has a bad sector after a kill, a sound copy that is put back after the next start is used only after `tessel db check --repair`. Until then a node with no peer stays behind. | open | 2: P13 |
 | [B5603](bugs/B5603-a-cold-node-falls-behind-the-peak.md) | At the chain's peak, a node whose state does not fit in memory falls seconds behind if half of its CPU is withheld. After a minute away it needs about 100 s to catch up, not 45. | open | 5: P42 |
 | [B5604](bugs/B5604-a-reorg-is-slow-where-cpu-is-short.md) | Nodes with little CPU to spare need up to a minute to follow a reorg of 20 full blocks, not 10 s, and a herd that rejoins through one needs up to two. | open | 5: P47 |
 | [B5606](bugs/B5606-one-honest-peer-stays-seconds-behind.md) | A node with one honest peer on a narrow path, and 60 liars, now and then stays 4 to 6 s behind after it has caught up. | open | 5: P42 |
@@ -70,9 +77,12 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B3930](bugs/B3930-reorg-below-a-synced-state.md) | After `--client-sync`, a reorg that goes over 64 blocks below the head that geth was given leaves it stuck, until its data is deleted. Reads are refused meanwhile. | open | docs/execution-clients.md |
 | [B3971](bugs/B3971-streamed-block-waits-for-two-leaders.md) | With streaming, if a leader and its successor are lost a second apart at the peak, a block can be about 3 s late at every node. Whole blocks, the default, stayed under 2 s. | open | results/simulated.md |
 | [B4036](bugs/B4036-newcomers-starve-behind-a-cap.md) | If their subscriptions to new blocks take all of the cap, little is left for the old blocks that they need first. | open | docs/operating.md |
+| [B5205](bugs/B5205-quiet-subscriber-passes-the-memory-bound.md) | At a full block every 100 ms, a subscriber that does not read can take the sequencer's own node past a small `--memory`. A hidden one is safe from strangers. | partly open | P50 |
 | [B5312](bugs/B5312-liars-that-name-a-record.md) | Its forged headers are excused for as long as it keeps dialling again, and a liar that the node dials can make `doctor` report `old-genesis`. No answer changes. | open | P51 |
 | [B5412](bugs/B5412-memory-is-given-back-late.md) | A node with a state of over 10 GB gives no memory back amid a reorg or a window of replay, so a program that grows quickly beside it can have it killed. Setting `--memory` avoids that. | partly open | P48 |
 | [B5418](bugs/B5418-garbled-sectors-spoil-both-records.md) | On a disk that garbles the sectors which it is writing when the power fails, a node can lose its head record, and then waits for a fresh block even with `--allow-stale-start`. It gives no wrong answer. | open | 2: P16 |
+| [B5419](bugs/B5419-pruned-log-is-deleted-again.md) | Logs of blocks that a node had pruned are not used if you put them back, though they are no longer deleted. Restore the whole directory instead. | partly open | 2: P13 |
+| [B5421](bugs/B5421-restarts-eat-the-reserve.md) | Each start on a full volume takes about 20 KiB of its reserve. After hundreds or thousands of restarts, a lower `--history` helps only once a few MB have been freed. | open | 2: P11 |
 | [B5510](bugs/B5510-stop-cuts-large-replies.md) | Behind a balancer, a restart or a kill of a node cuts a large reply that a slow client is still reading. Ask again. | open | P114 |
 | [B5511](bugs/B5511-pause-amid-an-undo.md) | If a node refuses queries for 15 s while it sends an `undo` of several pages, the subscriber is cut off and never gets it. Resume with `after`. | open | P78 |
 | [B5512](bugs/B5512-greedy-address-starves-a-subscriber.md) | An address with hundreds of subscriptions to old blocks of very many writes can keep another's subscriber from regaining the tip after a reorg. Limit connections at a proxy. | open | docs/rpc.md |
@@ -81,6 +91,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B5516](bugs/B5516-signer-checks-for-no-room.md) | A signer whose state is damaged builds another beside it without checking for room, and fails if the disk fills. Free some disk, and start it again. | open | 2: P13 |
 | [B5602](bugs/B5602-a-slow-disk-makes-a-refusal-endless.md) | While its commits take seconds and new blocks keep coming, a node that has heard of a heavier chain which nobody supplies refuses queries for as long as that lasts. | open | 3: P25, P26 |
 | [B5605](bugs/B5605-a-mild-udp-policer-is-never-left.md) | Behind a policer that allows UDP only a little more than the chain needs, a node stays one to three seconds late, though TCP would be on time. `doctor` may not say why. | open | 5: P42 |
+| [B5608](bugs/B5608-junk-prolongs-a-refusal.md) | If nobody supplies a signed, heavier chain, a peer that slowly sends junk for its blocks can make a node refuse queries for 190 s, not 10. | open | 3: P25 |
 
 <!-- end of generated text -->
 

@@ -881,6 +881,16 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5109](B5109-slow-callers-held-the-inbox.md) | Sixteen slow callers held up all large transactions, and an inbox took any number of connections | fixed |
 | [B5110](B5110-errors-and-bodies-were-misread.md) | A rate limit made signers unwind too far, and the watcher passed bodies that geth refuses | fixed |
 | [B5111](B5111-a-power-cut-mixed-two-branches-in-geth.md) | A power cut soon after an unwind broke every geth | fixed |
+| [B5112](B5112-geth-offers-what-was-given-up.md) | Without `--txpool.nolocals`, geth can bring back a waiting transaction that the signers have given up | open |
+| [B5200](B5200-overloaded-publisher-delivers-nothing.md) | A publisher that was too thin for its chunks delivered no block at all | fixed |
+| [B5201](B5201-upkeep-fills-a-very-thin-publisher.md) | Upkeep fills the uplink of a very thin publisher of many blocks | open |
+| [B5202](B5202-slow-return-after-an-overload.md) | Nodes are slow to return to the tip after their publisher was overloaded | open |
+| [B5203](B5203-brief-congestion-costs-ten-minutes.md) | Six seconds of congestion at a site leave the nodes that it supplies behind for ten minutes | open |
+| [B5204](B5204-peers-take-the-uplink-from-new-blocks.md) | Plain clients and provoked replies took the uplink from new blocks | fixed |
+| [B5205](B5205-quiet-subscriber-passes-the-memory-bound.md) | A subscriber that does not read took a node past its memory bound | partly open |
+| [B5206](B5206-small-answers-keep-the-window-shut.md) | The fetcher did not count an answer that came whole, so small blocks kept its window shut | fixed |
+| [B5207](B5207-policed-udp-at-the-publisher.md) | If UDP from the sequencer's node was policed, nobody tried TCP, and every node stopped | partly open |
+| [B5208](B5208-congested-region-stops-the-publishers-neighbours.md) | A congested far region holds up the nodes beside the sequencer | open |
 | [B5300](B5300-a-running-node-followed-a-retired-key.md) | A running node that had `finalHeight` still followed the retired key | fixed |
 | [B5301](B5301-answers-from-a-revoked-key.md) | After a revocation a node still gave the thief's values and headers | fixed |
 | [B5302](B5302-an-older-file-undid-a-revocation.md) | An older genesis file undid a revocation, once the rules keys had been replaced | fixed |
@@ -917,6 +927,9 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5416](B5416-extra-blocks-keep-a-download-waiting.md) | Extra blocks do not give way to a download that has run out of room | open |
 | [B5417](B5417-sample-repeats-saved-parts.md) | After a restart amid a skip, a sample asked for saved parts again | fixed |
 | [B5418](B5418-garbled-sectors-spoil-both-records.md) | One power cut can spoil both copies of the head record | open |
+| [B5419](B5419-pruned-log-is-deleted-again.md) | A pruned log that is put back is deleted again | partly open |
+| [B5420](B5420-replayed-log-is-not-read-again.md) | A sound copy of the newest log is ignored if the start after a kill met a bad sector in it | open |
+| [B5421](B5421-restarts-eat-the-reserve.md) | Restarts on a full volume use up the reserve for pruning | open |
 | [B5500](B5500-leader-without-progress.md) | A leader that could not commit kept the lead | fixed |
 | [B5501](B5501-member-behind.md) | A member that was behind never caught up, and filled its own disk or the leader's | fixed |
 | [B5502](B5502-old-decisions.md) | A backup that was copied over one member let an Unwind pass the settled block | fixed |
@@ -942,5 +955,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5605](B5605-a-mild-udp-policer-is-never-left.md) | A UDP policer a little above the chain's rate is never left | open |
 | [B5606](B5606-one-honest-peer-stays-seconds-behind.md) | Among Sybils, a node that has caught up from one honest peer can stay seconds behind | open |
 | [B5607](B5607-a-thin-newcomer-drops-chunks-of-state.md) | A new node with a checkpoint, on a thin link, throws away whole chunks of state | open |
+| [B5608](B5608-junk-prolongs-a-refusal.md) | A peer that sends junk for a withheld chain prolongs a refusal | open |
 
 <!-- end of generated text -->

@@ -221,7 +221,7 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 // hasData gives the node its whole time to refuse again.
 func (n *Node) hasData(at time.Duration) { n.dataAt, n.awaited = max(n.dataAt, at), 0 }
 
-// Receiving notes more bytes of blocks that need not be whole: signed chunks, or honest peers' answers.
+// Receiving notes more bytes of blocks that need not be whole: chunks, or honest peers' answers.
 func (n *Node) Receiving(at time.Duration, bytes int64) {
 	n.c.mu.Lock()
 	defer n.c.mu.Unlock()

@@ -8,7 +8,7 @@ import (
 )
 
 // owed counts, for the checker, the bytes that come from honest peers while they owe a node bodies or diffs,
-// and those of chunks, which are signed. It reads the network, and not what the node believes.
+// and those of any peer's chunks, unverified. It reads the network, and not what the node believes.
 type owed struct {
 	env   machine.Env
 	by    map[*machine.Peer]*debt
