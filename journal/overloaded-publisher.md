@@ -62,9 +62,10 @@ On a network that is not overloaded none of this acts. With it alone, the stream
 
 ## Where to go on
 
+- **B5209** comes first: honest peers with thin uplinks get first copies that they cannot pass on.
 - **Peers that keep their copies.** In a real overload they delay a block by up to three holds, and nothing is remembered against them. The publisher should prefer peers whose earlier copies were not asked for again. No test runs that attack on a whole network.
 - **B5202.** Whole blocks spread slowly among thin uplinks. For large segments, 32 stripes cost as little as an answer, so the trees could carry the backlog.
 - **B5208 and B5207** have one cause: a single estimate of the uplink stands for all paths. Any change there draws the simulated tests anew, of which the streamed `group-failover`, `thin/no-udp` and world 20159 are the nearest to their bounds.
 - **B5203**, **B5205** at a publisher, and **B5201**.
 - `grace`, `isSwamped` and `replaceQueuedChunks` are special cases of this rule, and so may be the server's own pace under a cap. None has been taken out yet, and neither have the open bugs of thin links been run again one by one.
-- In a trace, print the publisher's `Link()`, its verdict, and the height, peer and count of each copy. Timers that a trace sets draw the run anew.
+- The commit "Add the sweep and the traces of an overloaded publisher", which was reverted at once, has the tools. In `lab/steady`, `TestSweep` prints the tables' cells, and `TestScen` runs the file in `SCEN` with `SEED`. `DBG=1` traces the link, the verdict and each copy. Its timers draw the run anew.

@@ -1,6 +1,6 @@
 # B5200. A publisher that was too thin for its chunks delivered no block at all
 
-**Fixed.** It now sends each block once and in order. B5201 and B5202 are what is left.
+**Fixed.** It now sends each block once and in order. B5201, B5202 and B5209 are what is left.
 
 ## How it showed
 

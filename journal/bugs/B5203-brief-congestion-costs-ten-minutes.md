@@ -14,7 +14,7 @@ The verdict that a shared link is full stops the exports that would show whether
 
 ## Tried
 
-A `backoff.Verdict` that stands for 15 s, and grows only if it recurs within a minute. The script's mean lag afterwards was then 0.48 s, and every other simulated test passed.
+The commit "Try the verdict on a shared link again after 15 s" has a `backoff.Verdict` that stands for 15 s, and grows only if it recurs within a minute. The script's mean lag afterwards was then 0.48 s, and every other simulated test passed.
 But the site of `thin/crowded-site` was never live in three draws of three, where it was live in one of two without the change. That is few draws, since each takes over ten minutes of a busy core. A link that is really full is filled again while the site is still catching up.
 
 ## Left to try

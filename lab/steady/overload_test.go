@@ -106,3 +106,14 @@ func TestACongestedRegionDoesNotHoldUpThePublishersNeighbours(t *testing.T) {
 		t.Error(verdict)
 	}
 }
+
+func TestPeersWithThinUplinksDoNotHoldBackAnOverloadedPublishersOthers(t *testing.T) {
+	testmark.KnownBug(t, "B5209")
+	const from, to = 60 * time.Second, 160 * time.Second
+	run := simulateAny(t, scenarioAt(t, "../../scenarios/stalls/thin-carriers.yaml").Plan(1))
+	for _, n := range judgeGroup(run, "wide", from, to) {
+		if gained := heightAt(n.Node, to) - heightAt(n.Node, from); gained < 70 {
+			t.Errorf("a node gained %d of 100 blocks", gained)
+		}
+	}
+}
