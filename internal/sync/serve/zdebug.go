@@ -1,0 +1,5 @@
+package serve
+
+import "os"
+
+var dbg = os.Getenv("DBG") != ""
