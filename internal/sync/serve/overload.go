@@ -178,8 +178,5 @@ func (s *Server) noteCopies(c *client, j *job, answer wire.Message) {
 			}
 			s.carried.next, s.carried.until = want.Block.Height+1, leftAt
 		}
-		if dbg && want == asked.Wants[0] {
-			println("S", now.UnixMilli()%1000000, c.peer.Remote.String(), j.lowest, len(asked.Wants), known.count)
-		} //DBG
 	}
 }

@@ -1,5 +1,0 @@
-package serve
-
-import "os"
-
-var dbg = os.Getenv("DBG") != ""
