@@ -55,6 +55,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B5203](bugs/B5203-brief-congestion-costs-ten-minutes.md) | After a few seconds of a full uplink at a site, a far node that only this site supplies can be 3 to 5 s behind for ten minutes. | open | 5: P42 |
 | [B5207](bugs/B5207-policed-udp-at-the-publisher.md) | If the sequencer's node may send less UDP than the chain needs, nodes move to TCP but keep falling up to a minute behind. Run it with `--no-udp`. | partly open | 5: P42 |
 | [B5208](bugs/B5208-congested-region-stops-the-publishers-neighbours.md) | If most of the publisher's peers are behind one link that carries less than the chain, the nodes that do not cross it fall up to a minute behind too. | open | 5: P42 |
+| [B5209](bugs/B5209-thin-uplinks-hold-back-an-overloaded-network.md) | If the publisher's uplink is too thin for the relay, its peers with very thin uplinks can all but stop the other nodes. | open | 5: P42 |
 | [B5416](bugs/B5416-extra-blocks-keep-a-download-waiting.md) | On a tight disk a skip can pause for room that the node's own extra blocks take. It says so, and goes on once space is freed or the node is restarted. | open | 5: P41 |
 | [B5420](bugs/B5420-replayed-log-is-not-read-again.md) | If the newest log has a bad sector after a kill, a sound copy that is put back after the next start is used only after `tessel db check --repair`. Until then a node with no peer stays behind. | open | 2: P13 |
 | [B5603](bugs/B5603-a-cold-node-falls-behind-the-peak.md) | At the chain's peak, a node whose state does not fit in memory falls seconds behind if half of its CPU is withheld. After a minute away it needs about 100 s to catch up, not 45. | open | 5: P42 |
