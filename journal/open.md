@@ -56,6 +56,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B5207](bugs/B5207-policed-udp-at-the-publisher.md) | If the sequencer's node may send less UDP than the chain needs, nodes move to TCP but keep falling up to a minute behind. Run it with `--no-udp`. | partly open | 5: P42 |
 | [B5208](bugs/B5208-congested-region-stops-the-publishers-neighbours.md) | If most of the publisher's peers are behind one link that carries less than the chain, the nodes that do not cross it fall up to a minute behind too. | open | 5: P42 |
 | [B5209](bugs/B5209-thin-uplinks-hold-back-an-overloaded-network.md) | If the publisher's uplink is too thin for the relay, its peers with very thin uplinks can all but stop the other nodes. | open | 5: P42 |
+| [B5210](bugs/B5210-only-peer-is-the-publisher.md) | A node that is pinned only to a publisher with three times the chain's rate is again and again up to 11 s behind, and refuses queries. Pin it to another node too. | open | 5: P42 |
 | [B5416](bugs/B5416-extra-blocks-keep-a-download-waiting.md) | On a tight disk a skip can pause for room that the node's own extra blocks take. It says so, and goes on once space is freed or the node is restarted. | open | 5: P41 |
 | [B5420](bugs/B5420-replayed-log-is-not-read-again.md) | If the newest log has a bad sector after a kill, a sound copy that is put back after the next start is used only after `tessel db check --repair`. Until then a node with no peer stays behind. | open | 2: P13 |
 | [B5603](bugs/B5603-a-cold-node-falls-behind-the-peak.md) | At the chain's peak, a node whose state does not fit in memory falls seconds behind if half of its CPU is withheld. After a minute away it needs about 100 s to catch up, not 45. | open | 5: P42 |
@@ -107,6 +108,7 @@ Those that could have lost data or answered wrongly [have been tried](fates.md#s
 - At a load of 300 on 32 cores, `p2p.TestFloodingPeersShareOneRateOfControlMessages` failed once under the race detector, and the jobs `tip` and `stale-tail` once each. All three were starved: the flood never reached the rate, a call met its limit of time, and a replay of 3 CPU seconds took 16 s. None allows for that.
 - A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. `Close` waits without a limit for the disk. A write that fails during it was suspected, but 300 such stops all ended (`TestCloseReturnsThoughAWriteFailsMeanwhile`). A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
 - In one catch-up amid a stall of 1.8 million blocks, a node of 32 MiB slowed from 4,200 blocks a second to 400.
+- Raft 1.7.3 logs a member's address without its lock when a send fails, which races with a move of that member. The race detector reported it once, in a test whose cut made both happen at the same moment. That test now waits for the silence first.
 - Go's race detector can crash under `synctest` ([B1623](bugs/B1623-race-detector-crashes.md)). Only the tests that use `testmark.OnFakeClock` guard against that.
 - Just after a restart, a node sometimes asks its one peer twice within 50 ms for the same headers ([seen in a test](review-of-changed-tests.md)). Two dials that cross are the likely cause, but it did not show in 92 more runs.
 - On 251 real machines, a region that had [stalled after a failover](bugs/B3760-region-taken-for-a-site.md) went on fetching, 3 s behind, until the peak ended. In the simulator it returns to the relay within seconds. Another region's lag of 1.3 s in that run has not been traced.

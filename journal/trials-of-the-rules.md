@@ -14,6 +14,7 @@ A find repeated, and passed with its trigger left out. Each has [a page](bugs/RE
 | Kept transactions, and `tessel-engine` | the fixes | 7 | three storms of 30,684 transactions. None had a drop, or ran on the last two fixes |
 | Rules records and freshness | the fixes | 6, two of them new | about 9,800 judged answers amid kills and changes of keys |
 | Storage and the tools | the fixes | 4, one of them new | 56 starts after power cuts, kills and pauses amid reorgs, on directories of the release, with 132,475 judged values |
+| The overloaded publisher | the fixes | 4, one of them new | cuts, dips and a reorg amid an overload, and both orders of upgrade with no ban. Nearly all runs had 200 KB a second, at most nine nodes and no delay |
 
 The fixes that these finds led to were run against the finder's script, but had no trial of their own.
 
@@ -51,6 +52,11 @@ All are by reading, unless they say otherwise.
 - `client.SendTransaction` takes `{"result":false}` for success. A sequencer's error with an unknown code, such as one for a timeout, becomes a rejection.
 - A `Follower` takes any error of `Header` for "never seen", so on a stale node it may miss a `Rewind` after a revocation, or while finality stalls.
 - A node logs 200 bytes of a URL's error page, which may echo a secret in its path. The shipped nginx file keeps a stale node in turn.
+
+**The network**
+
+- A publisher that restarts amid an overload no longer sends its backlog by age (seen once). A cold start under a cap gave a needless verdict of 10 s (seen).
+- Not tried: a group's failover during an overload, a hidden publisher, liars that claim an overload or keep first copies, plain streams, and full blocks.
 
 **The node**
 

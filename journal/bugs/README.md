@@ -892,6 +892,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5207](B5207-policed-udp-at-the-publisher.md) | If UDP from the sequencer's node was policed, nobody tried TCP, and every node stopped | partly open |
 | [B5208](B5208-congested-region-stops-the-publishers-neighbours.md) | A congested far region holds up the nodes beside the sequencer | open |
 | [B5209](B5209-thin-uplinks-hold-back-an-overloaded-network.md) | During an overload, peers with thin uplinks hold back the whole network | open |
+| [B5210](B5210-only-peer-is-the-publisher.md) | A node whose only peer is the publisher keeps falling behind | open |
 | [B5300](B5300-a-running-node-followed-a-retired-key.md) | A running node that had `finalHeight` still followed the retired key | fixed |
 | [B5301](B5301-answers-from-a-revoked-key.md) | After a revocation a node still gave the thief's values and headers | fixed |
 | [B5302](B5302-an-older-file-undid-a-revocation.md) | An older genesis file undid a revocation, once the rules keys had been replaced | fixed |

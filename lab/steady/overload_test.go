@@ -117,3 +117,13 @@ func TestPeersWithThinUplinksDoNotHoldBackAnOverloadedPublishersOthers(t *testin
 		}
 	}
 }
+
+func TestANodeWhoseOnlyPeerIsAPublisherWithRoomStaysAtTheTip(t *testing.T) {
+	testmark.KnownBug(t, "B5210")
+	for seed := range uint64(3) {
+		run := simulateAny(t, scenarioAt(t, "../../scenarios/stalls/pinned-to-the-publisher.yaml").Plan(1+seed))
+		if verdict := judgeGroup(run, "leaf", 40*time.Second, 140*time.Second); !verdict.Passed() {
+			t.Errorf("seed %d: %v", 1+seed, verdict)
+		}
+	}
+}
