@@ -21,6 +21,16 @@ The fixes that these finds led to were run against the finder's script, but had 
 The testers of the fixes also read the tests that those had replaced. They found the successors as strict, but for small gaps. One is left among the signers': no test bounds for how long a leader signs on a branch that finality has ruled out.
 **The simulator's judge is looser,** for [B5600](bugs/B5600-a-thin-link-passed-for-withholding.md), and more so than it need be: it excuses a refusal for any peer's chunks, unverified and of any block.
 
+## What the fixes cost at the tip
+
+`695a081f` and the fixes ran in turn, three times each, on a quiet machine of 32 cores. The scenario was `tip-48` on real processes, cut to 15 blocks after 20 s, on seed 5101. So it is a trial, and has no group, failover or catch-up.
+
+| | `695a081f` | With the fixes |
+|---|---|---|
+| Tip lag at p99, in ms | 337, 326, 330 | 326, 330, 329 |
+| Copies | 1.20 to 1.21 | 1.20 |
+| A lone signer's full block (`BenchmarkFullBlocks`), in ms | 36, 33, 32 | 35, 33, 31 |
+
 ## Leads
 
 All are by reading, unless they say otherwise.
