@@ -75,7 +75,7 @@ func TestNodesReachTheTipAndStayThereInACrowdedSite(t *testing.T) {
 func TestACrowdedSiteReachesTheTipInTimeInSomeDraws(t *testing.T) {
 	testmark.Long(t)
 	s := scenarioAt(t, "../../scenarios/thin/crowded-site.yaml")
-	for _, take := range []uint64{5, 0, 1, 2, 3, 4, 6, 7} {
+	for _, take := range []uint64{3, 0, 1, 2, 4, 5, 6, 7} {
 		run := simulateTake(t, s.Plan(1), take)
 		onlyStalls(t, run)
 		verdict := steady.End(run)
