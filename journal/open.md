@@ -101,6 +101,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 Those that could have lost data or answered wrongly [have been tried](fates.md#sightings-that-were-settled-later). By reading, the rest cost only time or memory.
 
+- [B5317](bugs/B5317-a-wrong-date-made-finality-old.md)'s fix departs from the letter of P27: a final block that a nonce shows to be new is not stale for its date. Either the promise or the fix must change.
 - [The latest trials](trials-of-the-rules.md#leads) left leads that nobody has tried. Some of those could lose data or answer wrongly.
 - One start of a node after a power cut [hung for 40 s](trial-of-sending-ahead.md), in about 400 (K17). [1,700 more](hung-start.md) did not repeat it.
 - On seed 81, `fast-day` often misses its limit of 700 ms just after the failover. Two draws gave 747 and 772 ms, and with B3760's fix 672 and 786. So that bug is not the cause, which has not been traced.
