@@ -184,6 +184,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [where-the-time-goes.md](where-the-time-goes.md) | The lag at full size, by step, beside its limit, and why the last nodes are last |
 | [whole-job.md](whole-job.md) | How much of the peak, with a real group and a cold node, one machine holds, and why that node misses |
 | [proof-on-many-machines.md](proof-on-many-machines.md) | The shipped program under a silent leader, the peak beside the release, and the three failures on 1,000 nodes |
+| [tail-on-rented-machines.md](tail-on-rented-machines.md) | Where the time goes on 100 machines that lose CPU, before and after the work on that tail |
 | [swarm.md](swarm.md) | Thousands of small random scenarios, and the bugs that they found |
 | **Kinds of bug, removed** | |
 | [group-membership.md](group-membership.md) | Keeping a majority one of the whole group while its members change |
