@@ -81,6 +81,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B4036](bugs/B4036-newcomers-starve-behind-a-cap.md) | If their subscriptions to new blocks take all of the cap, little is left for the old blocks that they need first. | open | docs/operating.md |
 | [B5205](bugs/B5205-quiet-subscriber-passes-the-memory-bound.md) | At a full block every 100 ms, a subscriber that does not read can take the sequencer's own node past a small `--memory`. A hidden one is safe from strangers. | partly open | P50 |
 | [B5312](bugs/B5312-liars-that-name-a-record.md) | Its forged headers are excused for as long as it keeps dialling again, and a liar that the node dials can make `doctor` report `old-genesis`. No answer changes. | open | P51 |
+| [B5317](bugs/B5317-a-wrong-date-made-finality-old.md) | If the signer's clock is behind by more than `maxFinalAge`, every node is stale from when a misdated block is final until a rightly dated one is. So is a node whose own clock is that far ahead. Act on `signer-clock` and `wrong-clock`, which show first. | open | P70 |
 | [B5412](bugs/B5412-memory-is-given-back-late.md) | A node with a state of over 10 GB gives no memory back amid a reorg or a window of replay, so a program that grows quickly beside it can have it killed. Setting `--memory` avoids that. | partly open | P48 |
 | [B5418](bugs/B5418-garbled-sectors-spoil-both-records.md) | On a disk that garbles the sectors which it is writing when the power fails, a node can lose its head record, and then waits for a fresh block even with `--allow-stale-start`. It gives no wrong answer. | open | 2: P16 |
 | [B5419](bugs/B5419-pruned-log-is-deleted-again.md) | Logs of blocks that a node had pruned are not used if you put them back, though they are no longer deleted. Restore the whole directory instead. | partly open | 2: P13 |
@@ -101,7 +102,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 Those that could have lost data or answered wrongly [have been tried](fates.md#sightings-that-were-settled-later). By reading, the rest cost only time or memory.
 
-- [B5317](bugs/B5317-a-wrong-date-made-finality-old.md)'s fix departs from the letter of P27: a final block that a nonce shows to be new is not stale for its date. Either the promise or the fix must change.
 - [The latest trials](trials-of-the-rules.md#leads) left leads that nobody has tried. Some of those could lose data or answer wrongly.
 - One start of a node after a power cut [hung for 40 s](trial-of-sending-ahead.md), in about 400 (K17). [1,700 more](hung-start.md) did not repeat it.
 - On seed 81, `fast-day` often misses its limit of 700 ms just after the failover. Two draws gave 747 and 772 ms, and with B3760's fix 672 and 786. So that bug is not the cause, which has not been traced.

@@ -75,7 +75,6 @@ All are by reading, unless they say otherwise.
 - Bans are saved, and idle connections timed, by the wall clock.
 - Segments, `storage/void.go`, `Certificate.SignedBy` and `clients/js` seem to lack the check for keys of small order.
 - A heavy header of a retired key that came before `finalHeight` stays in the tree, and may be fetched again and again.
-- One final block that is dated far ahead stops dates from counting for `maxFinalAge` in that run.
 - The state's own files once took the reserve of a full volume, which then could not be pruned (seen, in one of six).
 - An old log that is put back is indexed after the kept files, so its marks may outrank later ones.
 - With no state nothing is pruned, so a lower `--history` cannot make room for a damaged state's replacement.

@@ -78,11 +78,8 @@ func TestAFinalBlockThatIsDatedAheadAgesFromWhenItWasSeen(t *testing.T) {
 }
 
 func TestACertificateWhoseHeaderIsWithheldMakesFinalityNoNewer(t *testing.T) {
-	w := newWorld()
-	n, head := withMaxFinalAge(t, w, stages.Config{}), w.grow(w.genesis, 1, signedAt(-2*time.Hour))
-	n.push(head)
-	n.certify(head)
-	n.OfferCertificate(w.grow(n.proveNew(w.grow(head, 1, signedAt(0))), 1, signedAt(0)).certificate())
+	w, n, head := finalAt(t, -2*time.Hour)
+	n.OfferCertificate(w.grow(head, 1, signedAt(0)).certificate())
 	n.pass(time.Second)
 	if s := n.Status(); s.Staleness != view.OldFinality || s.DatedFinal.Header.Ref() != head.ref() {
 		t.Errorf("it says %q", s.Unready())

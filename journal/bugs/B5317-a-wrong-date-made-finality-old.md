@@ -1,23 +1,25 @@
-# B5317. One clock that was a day wrong made every node stale by `maxFinalAge`
+# B5317. One clock that is a day wrong makes nodes stale by `maxFinalAge`
 
-**Fixed.** The whole fleet failed `/readyz` once a misdated block was final, and until one finality lag after the clock was right.
+**Open.** If the signer's clock is behind by more than `maxFinalAge`, every node is stale from when a misdated block is final until a rightly dated one is. So is a node whose own clock is that far ahead. Act on `signer-clock` and `wrong-clock`, which show first.
+
+Kind: lesser. Promise: P70.
 
 ## How it showed
 
-A model, as a tester, found it on real processes, with the signer's clock 25 hours behind, and with a node's as far ahead.
+It is `t-rec/01`, found by a model, as a tester, on real processes, with the signer's clock 25 hours behind, and with a node's as far ahead. No answer is wrong.
 
 ## Cause
 
-A proof excused the date of the head, and nothing excused that of the final block.
+A proof excuses the date of the head, and nothing excuses that of the final block. P27 asks for just that, and P70 asks that nothing lingers once a clock is right.
 
-## Fix
+## What was tried
 
-A final block is no older than its final ancestors' dates, nor than a nonce that it or an ancestor covers. The node keeps up to 64 proved blocks until they are final. The thief of a retired key can sign dates and proofs, but no block of his becomes final, so the bound stands.
+The commit "Ask the keys at each answer, and let no record cost data" took a final block to be no older than a nonce that it covers, or than its final ancestors' dates. That ended this bug, and broke P27: [B5860](B5860-a-proof-excused-old-finality.md). It was taken out.
+What stays is the diagnosis, which now names the sequencer's clock, and no longer says that proofs make up for it.
 
-## Tests
+A node can do no more under P27, so only the signer can avoid this. It could date no block before its parent, which would give a day's notice. But a clock that had once been a year ahead would then misdate a year of blocks, which breaks P70 too.
+Left to try: a signer that goes by its node's peers when its own clock differs from most of theirs. That leaves a node whose own clock is wrong.
 
-`stages.TestAWrongClockAtTheSignerDoesNotMakeFinalityOld`, which failed before. `TestACertificateWhoseHeaderIsWithheldMakesFinalityNoNewer` now certifies an old block that covers no nonce.
+## Test
 
-## Cost
-
-A node that starts while the final blocks are misdated is stale until the block of its first proof is final. Until then it cannot tell its chain from a thief's.
+`stages.TestAWrongClockAtTheSignerDoesNotMakeFinalityOld` is expected to fail. It feeds a node misdated blocks, so a fix at the signer must move it there.

@@ -910,7 +910,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5314](B5314-max-final-age-began-anew.md) | Under a clock that was behind, each restart began `maxFinalAge` anew | fixed |
 | [B5315](B5315-block-zero-as-latest.md) | A node that had lost its final header gave block 0 as `latest` and `finalized` | fixed |
 | [B5316](B5316-a-late-block-passed-for-new.md) | With the signer's clock ahead of a node's, a block that came late passed for new | fixed |
-| [B5317](B5317-a-wrong-date-made-finality-old.md) | One clock that was a day wrong made every node stale by `maxFinalAge` | fixed |
+| [B5317](B5317-a-wrong-date-made-finality-old.md) | One clock that is a day wrong makes nodes stale by `maxFinalAge` | open |
 | [B5400](B5400-ceiling-below-the-head.md) | A restart took back the head after a certificate had overtaken a reorg | fixed |
 | [B5401](B5401-start-waits-for-a-quiet-moment.md) | A start never ended while certificates came as fast as commits | fixed |
 | [B5402](B5402-log-that-is-put-back.md) | A log of blocks that was put back was deleted, or never read | fixed |
@@ -958,5 +958,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5606](B5606-one-honest-peer-stays-seconds-behind.md) | Among Sybils, a node that has caught up from one honest peer can stay seconds behind | open |
 | [B5607](B5607-a-thin-newcomer-drops-chunks-of-state.md) | A new node with a checkpoint, on a thin link, throws away whole chunks of state | open |
 | [B5608](B5608-junk-prolongs-a-refusal.md) | A peer that sends junk for a withheld chain prolongs a refusal | open |
+| [B5860](B5860-a-proof-excused-old-finality.md) | A proof, or an ancestor's date, kept a node fresh past `maxFinalAge` | fixed |
 
 <!-- end of generated text -->

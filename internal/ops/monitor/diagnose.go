@@ -165,7 +165,7 @@ func signersClock(e evidence) *api.Finding {
 		return nil
 	}
 	return finding(api.Warning, "signer-clock", fmt.Sprintf("The sequencer's clock is at least %s %s, by those of this node's peers.", units.Duration(off), direction),
-		"Tell the sequencer's operator. The node goes by proofs of freshness meanwhile, but its figures for lag and age are wrong.")
+		"Tell the sequencer's operator. The node goes by proofs of freshness meanwhile, but its figures for lag and age are wrong, and maxFinalAge goes by dates alone.")
 }
 
 // sharedIdentity rests on peers' word, so one among many is not enough.

@@ -74,6 +74,6 @@ func oldFinality(e evidence) *api.Finding {
 	}
 	return finding(api.Problem, "old-finality",
 		fmt.Sprintf("The highest final block, %d, is %s old. That is more than the genesis file's maxFinalAge, so answers are stale.", e.Chain.DatedFinal.Header.Height, units.Duration(e.Chain.FinalAge)),
-		"If other nodes say so too, the chain's operator must certify a recent block. If not, check this machine's clock, and get the current genesis file: "+
+		"If other nodes say so too, the chain's operator must check the sequencer's clock, and certify a recent block. If not, check this machine's clock, and get the current genesis file: "+
 			"the node may be following the holder of a retired key.")
 }

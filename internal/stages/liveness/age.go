@@ -100,8 +100,10 @@ func (m *Monitor) WatchAge() {
 	if left := wait - m.headAge(now); left >= 0 {
 		wait = min(wait, left+time.Millisecond)
 	}
-	if left := m.config.MaxFinalAge - m.config.FinalAge(m.final.FinalDates, now); left > 0 {
-		wait = min(wait, left+time.Millisecond)
+	if m.final.Header != nil {
+		if left := m.config.MaxFinalAge - m.config.FinalAge(m.final.FinalDates, now); left > 0 {
+			wait = min(wait, left+time.Millisecond)
+		}
 	}
 	m.loop.After(wait, m.WatchAge)
 }

@@ -1,7 +1,6 @@
 package liveness
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/stages/stage"
@@ -9,34 +8,19 @@ import (
 	"github.com/tessel-network/tessel/internal/storage/blockstore"
 )
 
-// provedPerFinalAge is how many proofs are kept for each MaxFinalAge, until their blocks are final.
-const provedPerFinalAge = 64
-
 // finalAge is what dates finality.
 type finalAge struct {
 	view.FinalDates
-	proved []provedBlock // oldest first
 
 	// An earlier run had seen the final block at this height by this time, which may be zero.
 	savedHeight uint64
 	savedAt     time.Time
 }
 
-// provedBlock covers a nonce, and may become final.
-type provedBlock struct {
-	*stage.Node
-	drawn time.Time
-}
-
-// FinalAge is at least the time since the block was first seen. Its date counts too, unless a wrong clock has
-// spoilt that: a block is no older than its ancestors, nor than a nonce that one of them covers. The
-// thief of a retired key can sign dates and proofs, but no block of his becomes final.
+// FinalAge is at least a final block's age by its date, and at least the time since it was first seen. No proof
+// excuses the date, as one does the head's (P27), so a wrong clock can make answers stale (B5317).
 func (c Config) FinalAge(f view.FinalDates, now time.Time) time.Duration {
-	dated := now.Sub(dateOf(f.LatestMs))
-	if !f.After.IsZero() {
-		dated = min(dated, c.Sleep.Between(f.After, now))
-	}
-	return max(dated, c.held(f, now), 0)
+	return max(now.Sub(dateOf(f.Header.TimeMs)), c.held(f, now), 0)
 }
 
 // held is the time since a final block was first seen. Sleep counts only from when it was final, since a clock
@@ -63,35 +47,11 @@ func (m *Monitor) noteFinal() {
 		if n == nil || (f.Header != nil && n.Height <= f.Header.Height) {
 			continue
 		}
-		if f.Header != nil && f.Header.IsFirst() { // whose date no signer has given
-			f.LatestMs = 0
-		}
-		f.Header, f.At, f.Noted, f.LatestMs = n.Header, m.seenAt(n), m.loop.Now(), max(f.LatestMs, n.TimeMs)
+		f.Header, f.At, f.Noted = n.Header, m.seenAt(n), m.loop.Now()
 		if n.Height <= f.savedHeight && !f.savedAt.IsZero() && f.savedAt.Before(f.At) {
 			f.At = f.savedAt
 		}
 	}
-	m.noteProvedBlocks()
-}
-
-// noteProvedBlocks remembers some of the blocks that proofs have named, until each is final or too old to matter.
-func (m *Monitor) noteProvedBlocks() {
-	f, limit := &m.final, m.config.MaxFinalAge
-	if limit == 0 {
-		return
-	}
-	for _, p := range m.proofs {
-		due := len(f.proved) == 0 || p.Drawn.Sub(f.proved[len(f.proved)-1].drawn) > limit/provedPerFinalAge
-		if n := m.tree.Get(p.Header.Ref()); n != nil && due && p.Drawn.After(f.After) {
-			f.proved = append(f.proved, provedBlock{n, p.Drawn})
-		}
-	}
-	f.proved = slices.DeleteFunc(f.proved, func(p provedBlock) bool {
-		if p.Notes.Final() && p.drawn.After(f.After) {
-			f.After = p.drawn
-		}
-		return p.Notes.Final() || p.Dead() || m.since(p.drawn) > limit
-	})
 }
 
 // finalSeen is what the next start must know, so that a restart never makes finality look newer.

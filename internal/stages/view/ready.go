@@ -28,9 +28,7 @@ type Sighting struct {
 // FinalDates is what shows the age of the highest final block whose header the node has held.
 type FinalDates struct {
 	Sighting
-	Noted    time.Time // when the node learnt that it is final
-	LatestMs uint64    // the latest date of it or of a final ancestor
-	After    time.Time // when the node drew a nonce that it or an ancestor covers, or zero
+	Noted time.Time // when the node learnt that it is final
 }
 
 // Unready says why clients should be sent elsewhere, or nothing. Both /readyz and the diagnosis go by it.
