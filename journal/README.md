@@ -125,6 +125,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [cheaper-packets.md](cheaper-packets.md) | What a block costs outside the state, and why the node does not use Go's timers |
 | [one-reader.md](one-reader.md) | One goroutine for the sockets and the timers, what a block and a query still cost, and a cure for queries that lost |
 | [withheld-cores.md](withheld-cores.md) | Where a node waits when a hypervisor takes its cores in slices, and what helped |
+| [stalled-threads.md](stalled-threads.md) | How a block gets through the state without waiting for any one thread |
 | [default-memory.md](default-memory.md) | How the budget follows the state, and how nodes share a machine without knowing of each other |
 | [one-node.md](one-node.md) | What a block and a query cost one node, and why waking threads was most of it |
 | [cold-state.md](cold-state.md) | Halving the reads at the tip of a state nineteen times its memory, and what that costs in writing |

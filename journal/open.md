@@ -59,7 +59,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B5210](bugs/B5210-only-peer-is-the-publisher.md) | A node that is pinned only to a publisher with three times the chain's rate is again and again up to 11 s behind, and refuses queries. Pin it to another node too. | open | 5: P42 |
 | [B5416](bugs/B5416-extra-blocks-keep-a-download-waiting.md) | On a tight disk a skip can pause for room that the node's own extra blocks take. It says so, and goes on once space is freed or the node is restarted. | open | 5: P41 |
 | [B5420](bugs/B5420-replayed-log-is-not-read-again.md) | If the newest log has a bad sector after a kill, a sound copy that is put back after the next start is used only after `tessel db check --repair`. Until then a node with no peer stays behind. | open | 2: P13 |
-| [B5603](bugs/B5603-a-cold-node-falls-behind-the-peak.md) | At the chain's peak, a node whose state does not fit in memory falls seconds behind if half of its CPU is withheld. After a minute away it needs about 100 s to catch up, not 45. | open | 5: P42 |
 | [B5604](bugs/B5604-a-reorg-is-slow-where-cpu-is-short.md) | Nodes with little CPU to spare need up to a minute to follow a reorg of 20 full blocks, not 10 s, and a herd that rejoins through one needs up to two. | open | 5: P47 |
 | [B5606](bugs/B5606-one-honest-peer-stays-seconds-behind.md) | A node with one honest peer on a narrow path, and 60 liars, now and then stays 4 to 6 s behind after it has caught up. | open | 5: P42 |
 | [B5607](bugs/B5607-a-thin-newcomer-drops-chunks-of-state.md) | On a link of about 120 kbit/s, a new node with a checkpoint may not get even a small state in seven minutes. Without a checkpoint, or on twice the link, it arrives. | open | 5: P41, P42 |

@@ -31,4 +31,4 @@ Blocks wait for checkpoints only after a gigabyte of writing, or an eighth of th
 
 ## Test
 
-`TestTheSweepOfASmallStateIsLateAfterAFewBlocksAndTakesShortSteps`, `TestAPageThatGrowsDuringAStepOfTheSweepIsNotWrittenTwice` and `TestBlocksOfASmallStateDoNotWaitForAFewLateCheckpoints`.
+`TestTheSweepOfASmallStateHurriesAfterAFewBlocksAndTakesShortSteps`, `TestAPageThatGrowsDuringAStepOfTheSweepIsNotWrittenTwice` and `TestBlocksOfASmallStateDoNotWaitForAFewLateCheckpoints`.

@@ -13,4 +13,4 @@ The sweep yields to every block, to keep the disk free. A slow node leaves no ga
 
 ## Test
 
-`TestTheSweepOfACachedStateStopsYieldingBeforeABlockHasToWaitForIt`.
+`TestTheSweepStopsYieldingBeforeABlockHasToWaitForIt`.

@@ -1,8 +1,6 @@
 # B5603. A cold node that loses half of its CPU falls ever further behind the peak
 
-**Open.** At the chain's peak, a node whose state does not fit in memory falls seconds behind if half of its CPU is withheld. After a minute away it needs about 100 s to catch up, not 45.
-
-Kind: behind. Promise: 5: P42.
+**Fixed.** A wait for a core is no longer taken for a slow disk, and a sweep that lags runs beside blocks.
 
 ## How it showed
 
@@ -16,13 +14,14 @@ Two rules of `statedb`. `taskTimes.readers` takes a thread's wait for its core f
 
 ## Fix
 
-None yet. In a trial, the quickest sixth of the batches set the depth, and a cold sweep hurried like a cached one. That gave a p99 of 181 and 231 ms on a quiet host, and 454 to 1,962 on one that withheld more. The return after a minute was not tried with it.
+The quickest sixth of the batches sets the depth, which does not fall while passes take two thirds of the time. A cold sweep hurries like a cached one, with four workers, and blocks wait for it only four steps later.
+[The design page](../stalled-threads.md) has the figures. The return after a minute is bound by the disk's reads, and [still misses its target](../../results/catch-up.md).
 
 ## Tests
 
-In `statedb`, `TestAWaitForACoreIsNotTakenForASlowDisk` and `TestTheSweepOfAColdStateHurriesBeforeBlocksMustWaitForIt` are expected to fail, and pass with the trial's rules.
+In `statedb`: `TestAWaitForACoreIsNotTakenForASlowDisk`, `TestTheDiskGetsFewerReadersOnlyWhilePassesHaveTimeToSpare` and `TestTheSweepOfAColdStateHurriesBeforeBlocksMustWaitForIt`.
 No test in CI measures the times, which need a quiet machine: `bench/` has those runs.
 
 ## Cost
 
-None.
+A sweep that lags shares the disk with blocks and queries sooner. Up to four more steps' leaves wait in memory, which is 7 MB at most.

@@ -952,7 +952,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5600](B5600-a-thin-link-passed-for-withholding.md) | On a thin link a node answered from a branch that the chain had left, though no peer withheld | partly open |
 | [B5601](B5601-a-stepped-clock-left-the-tip-stale.md) | After its clock was set forward, a node took its tip for stale for 16 times the step | fixed |
 | [B5602](B5602-a-slow-disk-makes-a-refusal-endless.md) | On a very slow disk, one withheld chain keeps a node refusing without end | open |
-| [B5603](B5603-a-cold-node-falls-behind-the-peak.md) | A cold node that loses half of its CPU falls ever further behind the peak | open |
+| [B5603](B5603-a-cold-node-falls-behind-the-peak.md) | A cold node that loses half of its CPU falls ever further behind the peak | fixed |
 | [B5604](B5604-a-reorg-is-slow-where-cpu-is-short.md) | Where CPU is short, the brief's failures take many times their limits | open |
 | [B5605](B5605-a-mild-udp-policer-is-never-left.md) | A UDP policer a little above the chain's rate is never left | open |
 | [B5606](B5606-one-honest-peer-stays-seconds-behind.md) | Among Sybils, a node that has caught up from one honest peer can stay seconds behind | open |

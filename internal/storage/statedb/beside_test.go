@@ -16,6 +16,7 @@ import (
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // openBeside has upkeep in goroutines of its own.
@@ -270,6 +271,18 @@ func TestTheHeadIsSweptOnceASweptSpeculationHasHadAWrongRoot(t *testing.T) {
 	}
 }
 
+// leftForTheLock bounds the size of the pages that a step has not written at all, because they may split at a marked depth.
+func leftForTheLock(s *sweep, n *node, at proof.Prefix) int64 {
+	switch {
+	case s == nil || n.oldest[extentLog] >= s.pass.extentFloor:
+	case n.isInner():
+		return leftForTheLock(s, n.child[0], at.Child(0)) + leftForTheLock(s, n.child[1], at.Child(1))
+	case isMarked(at) && !slices.ContainsFunc(s.pages, func(p sweptPage) bool { return p.at == at }):
+		return n.extentBytes + int64(n.waiting)*int64(200+indexedBytes)
+	}
+	return 0
+}
+
 func TestAPageThatGrowsDuringAStepOfTheSweepIsNotWrittenTwice(t *testing.T) {
 	fs, workload := vfs.NewCrashableMem(), refchain.New(1, refchain.Reference)
 	s, err := open(tinyOptions(fs, 16<<20), smallPages)
@@ -284,11 +297,11 @@ func TestAPageThatGrowsDuringAStepOfTheSweepIsNotWrittenTwice(t *testing.T) {
 			s.writer.runSweep(step)
 		}
 		produceSome(t, s, &workload, 1, 50)
-		before := s.disk.ends()[extentLog]
+		before, leftOut := s.disk.ends()[extentLog], leftForTheLock(step, s.writer.tip().root, proof.Prefix{})
 		step, err = s.writer.tidy(step)
 		must(t, err)
 		s.writer.endSweep(step)
-		twice += s.disk.ends()[extentLog] - before
+		twice += uint64(max(int64(s.disk.ends()[extentLog]-before)-leftOut, 0))
 		produceSome(t, s, &workload, 1, 50)
 	}
 	if grown = s.Stats().LiveBytes - grown; twice > 0 || grown <= 0 {
@@ -299,7 +312,7 @@ func TestAPageThatGrowsDuringAStepOfTheSweepIsNotWrittenTwice(t *testing.T) {
 	must(t, errors.Join(err, reopened.Damage(), reopened.Scrub(t.Context()), reopened.Close(), s.Close()))
 }
 
-func TestTheSweepOfASmallStateIsLateAfterAFewBlocksAndTakesShortSteps(t *testing.T) {
+func TestTheSweepOfASmallStateHurriesAfterAFewBlocksAndTakesShortSteps(t *testing.T) {
 	const fullBlockLeaves = 3400
 	s, err := open(tinyOptions(vfs.NewMem(), 512<<20), defaultLimits)
 	must(t, err)
@@ -309,8 +322,11 @@ func TestTheSweepOfASmallStateIsLateAfterAFewBlocksAndTakesShortSteps(t *testing
 	v.SweepDebt = 4 * perBlock
 	step := s.writer.planSweep(&v)
 	s.writer.endSweep(step)
-	if bytes := int64(step.pass.extentFloor - v.oldest[extentLog]); s.writer.late(&v) == 0 || bytes < 2*perBlock || bytes > 3*perBlock {
-		t.Errorf("with four blocks' sweeping due, %d bytes are late, and a step has %d", s.writer.late(&v), bytes)
+	if bytes := int64(step.pass.extentFloor - v.oldest[extentLog]); step.workers != mostSweepers || bytes < 2*perBlock || bytes > 3*perBlock {
+		t.Errorf("with four blocks' sweeping due, a step has %d workers and %d bytes", step.workers, bytes)
+	}
+	if v.SweepDebt = 13 * perBlock; s.writer.late(&v) == 0 {
+		t.Error("with thirteen blocks' sweeping due, none is late")
 	}
 	must(t, s.Close())
 }
@@ -339,7 +355,7 @@ func TestAStepThatIsLongerThanTheStateWritesItOnce(t *testing.T) {
 	must(t, s.Close())
 }
 
-func TestTheSweepOfACachedStateStopsYieldingBeforeABlockHasToWaitForIt(t *testing.T) {
+func TestTheSweepStopsYieldingBeforeABlockHasToWaitForIt(t *testing.T) {
 	for _, cached := range []bool{true, false} {
 		s, _ := withoutUpkeep(t, vfs.NewMem())
 		w, workload, pressed := s.writer, refchain.New(1, refchain.Reference), []bool{}
@@ -351,7 +367,7 @@ func TestTheSweepOfACachedStateStopsYieldingBeforeABlockHasToWaitForIt(t *testin
 			must(t, s.upkeep.headWillMove())
 			pressed = append(pressed, w.precedence.isHurried())
 		}
-		if !slices.Equal(pressed, []bool{false, cached, false}) {
+		if !slices.Equal(pressed, []bool{false, true, false}) {
 			t.Errorf("cached: %v; with nothing due, all that may be, and nothing again, upkeep is pressed: %v", cached, pressed)
 		}
 	}

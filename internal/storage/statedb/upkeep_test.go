@@ -48,16 +48,9 @@ func TestUpkeepWaitsForEveryPartOfABlockButNotForABacklog(t *testing.T) {
 func TestTheDepthOfReadsSettlesWhereTheDiskIsJustBusy(t *testing.T) {
 	const computing, most = time.Millisecond, 8
 	for batch, want := range map[time.Duration]int{50 * time.Microsecond: most, 500 * time.Microsecond: 5, 10 * time.Millisecond: minReaders} {
-		readers := minReaders + 1
-		for range 20 {
-			var times taskTimes
-			for range 64 {
-				reading := max(batch, time.Duration(readers)*batch-computing)
-				times.add(reading, reading+computing)
-			}
-			readers = times.readers(readers, most)
-		}
-		if readers != want {
+		d := depth{readers: minReaders + 1}
+		reading := func(int) time.Duration { return max(batch, time.Duration(d.readers)*batch-computing) }
+		if readers := readersAfter(&d, 20, 40*time.Millisecond, reading); readers != want {
 			t.Errorf("a disk that takes %v a batch has %d readers", batch, readers)
 		}
 	}
