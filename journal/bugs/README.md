@@ -959,5 +959,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5607](B5607-a-thin-newcomer-drops-chunks-of-state.md) | A new node with a checkpoint, on a thin link, throws away whole chunks of state | open |
 | [B5608](B5608-junk-prolongs-a-refusal.md) | A peer that sends junk for a withheld chain prolongs a refusal | open |
 | [B5860](B5860-a-proof-excused-old-finality.md) | A proof, or an ancestor's date, kept a node fresh past `maxFinalAge` | fixed |
+| [B5890](B5890-judge-awaited-an-event-after-an-unwind.md) | A judge waited for an event that was not due, after `db unwind` | fixed |
 
 <!-- end of generated text -->

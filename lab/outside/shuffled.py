@@ -46,6 +46,7 @@ class Trial:
                 shutil.copytree(net.source.dir, n.dir, ignore=shutil.ignore_patterns("*.sock", "node.key", "peers"))
             n.trap, n.misread = None, False
             n.held, n.certified, n.head, n.final, n.checkpoint, n.mirror = set(start), genesis, start[-1], genesis, None, None
+            n.mirror_at_unwind = None
         self.moves = {self.sign: 30, self.send: 36, self.run_of_blocks: 1.5, self.rivals: 0.7, self.certify: 6, self.old_certificate: 2, self.restart: 5, self.tool: 2, self.settle: 2, self.pause: 2, self.begin_again: 0.7}
         self.moves[self.stranger] = 6 * ("strangers" in faults)
         self.moves[self.harm] = 3 * ("damage" in faults)
@@ -267,6 +268,7 @@ class Trial:
             code, output = n.db("unwind", "--to", to := self.rand.randint(low, n.head.height))
             if code == 0:
                 n.held, n.head = {b for b in n.held if b.height <= to}, self.blocks[0]
+                n.mirror_at_unwind = n.mirror if n.mirror and n.mirror.height > to else n.mirror_at_unwind
             what += f" to {to}"
         elif what == "export":
             code, output = n.db("export", file := f"{self.net.dir}/{counts['db export']}.blocks")
@@ -389,6 +391,15 @@ class Trial:
         if (took := time.monotonic() - began) > 15:
             say(f"a standstill took {took:.0f} s")
 
+    def await_follower(self, n):
+        """Only its first event tells a subscriber where it has resumed. So one that `db unwind` left ahead of the node needs another block."""
+        if n.mirror and n.mirror is n.mirror_at_unwind and n.mirror is not n.head and descends(n.mirror, n.head):
+            self.insist(n, self.sign(n.head))
+        deadline = time.monotonic() + 20
+        while (n.mirror or self.blocks[0]) is not (self.look(n) and n.head):
+            self.expect(time.monotonic() < deadline, "P33 follower at the tip in the end", n, n.mirror)
+            time.sleep(0.02)
+
     def run(self):
         for n in self.nodes:
             self.start(n)
@@ -400,10 +411,8 @@ class Trial:
         while self.unsent:
             self.send()
         self.settle(wholly=True)
-        archive, deadline = self.nodes[0], time.monotonic() + 20
-        while not self.stalled and len(self.nodes) > 1 and (archive.mirror or self.blocks[0]) is not (self.look(archive) and archive.head):
-            self.expect(time.monotonic() < deadline, "P33 follower at the tip in the end", archive, archive.mirror)
-            time.sleep(0.02)
+        if not self.stalled and len(self.nodes) > 1:
+            self.await_follower(self.nodes[0])
         for n in self.nodes:
             self.stop(n)
             code, output = n.db("check")
@@ -427,6 +436,7 @@ def shuffled(net, args):
         except (Failed, *GONE) as e:
             if not isinstance(e, Failed):
                 violation("P48 no reply", repr(e))
+            print(*(line[:160] for line in trial.story[-40:]), sep="\n")
             say("the story of trial", seed, "is in", kept := f"{net.dir}/{seed}")
             os.mkdir(kept)
             with open(kept + "/story", "w") as f:
