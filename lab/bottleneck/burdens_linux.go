@@ -9,7 +9,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -26,6 +28,9 @@ type burdens struct {
 	Withheld float64       `help:"The share of the time for which a burdened signer is stopped, as by a hypervisor."`
 	Slice    time.Duration `default:"10ms" help:"The mean length of a stop and the run after it."`
 	Fsync    time.Duration `help:"What each of its fsyncs takes."`
+	AnyFsync time.Duration `help:"What each fsync of the other signers takes, and of all during the warm-up."`
+	Cores    []string      `sep:"/" help:"The cores of each signer, such as 0-7/8-15/16-23."`
+	Beside   string        `help:"A command to run on a burdened signer's cores, such as 'bench/withhold.py 0.5 20'. It is given the signer's PID."`
 	Copies   int           `help:"How many copies of each block its node puts on the same uplink, at twice the link's rate."`
 	Member   int           `default:"-1" hidden:""`
 	Dir      string        `hidden:""`
@@ -41,11 +46,14 @@ func runBurdened(o options) (err error) {
 	if err := s.openLinks(o); err != nil {
 		return err
 	}
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	for i := range s.all {
-		member := exec.Command("/proc/self/exe", append(os.Args[1:], fmt.Sprint("--member=", i), "--dir="+o.Dir)...)
-		member.Stdout, member.Stderr, member.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		member := o.onCores(i, slices.Concat([]string{self}, os.Args[1:], []string{fmt.Sprint("--member=", i), "--dir=" + o.Dir}))
 		if err := member.Start(); err != nil {
 			return err
 		}
@@ -56,12 +64,28 @@ func runBurdened(o options) (err error) {
 		if slices.Contains(o.Burdened, i) {
 			time.AfterFunc(o.Warmup, func() {
 				go withhold(ctx, o, member.Process)
+				if o.Beside != "" {
+					go o.onCores(i, append(strings.Fields(o.Beside), fmt.Sprint(member.Process.Pid))).Run() // it prints its error
+				}
 				s.all[i].relay(ctx, o)
 			})
 		}
 	}
 	s.running.Wait()
-	return nil
+	if o.Writes == 0 {
+		return nil
+	}
+	return printReleases(o.Dir)
+}
+
+// onCores is a command that runs on a signer's, and ends with this process at the latest.
+func (b burdens) onCores(signer int, words []string) *exec.Cmd {
+	if signer < len(b.Cores) {
+		words = append([]string{"taskset", "-c", b.Cores[signer]}, words...)
+	}
+	command := exec.Command(words[0], words[1:]...)
+	command.Stdout, command.Stderr, command.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
 }
 
 func withhold(ctx context.Context, o options, p *os.Process) {
@@ -86,34 +110,43 @@ func (m *signer) relay(ctx context.Context, o options) {
 	}
 }
 
+// blockThread waits in a system call, as an fsync does.
+func blockThread(d time.Duration) {
+	for left := syscall.NsecToTimespec(int64(d)); syscall.Nanosleep(&left, &left) == syscall.EINTR; {
+	}
+}
+
 // runMember is one of those processes.
 func runMember(o options) error {
 	s, i, began := newSigners(o), o.Member, time.Now()
-	files := vfs.Default
-	if o.Fsync > 0 && slices.Contains(o.Burdened, i) {
-		files = errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && time.Since(began) > o.Warmup {
-				time.Sleep(o.Fsync)
-			}
-			return nil
-		}))
-	}
+	runtime.GOMAXPROCS(runtime.NumCPU()) // or Go would go down to one, once each thread is tied to a core
+	files := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch {
+		case op.Kind != errorfs.OpFileSync && op.Kind != errorfs.OpFileSyncData:
+		case o.Fsync > 0 && slices.Contains(o.Burdened, i) && time.Since(began) > o.Warmup:
+			blockThread(o.Fsync)
+		case o.AnyFsync > 0:
+			blockThread(o.AnyFsync)
+		}
+		return nil
+	}))
 	if err := s.open(o, i, o.Dir, files); err != nil {
 		return err
 	}
 	defer s.all[i].Close()
-	for lead, _ := s.all[i].Lead(); i == 0 && !lead.Mine; lead, _ = s.all[i].Lead() {
-		if time.Sleep(peakInterval); time.Since(began) > o.Warmup {
-			return errors.New("signer 0 has not come to lead")
-		} else if lead.Leader == "" {
+	for ; time.Since(began) < o.Warmup; time.Sleep(peakInterval) {
+		if lead, _ := s.all[i].Lead(); i == 0 && lead.Leader == "" {
 			slog.Debug("starting the group", "error", s.all[i].Init(context.Background()))
-		} else {
+		} else if i == 0 && !lead.Mine {
 			s.all[i].takeLead()
 		}
 	}
-	time.Sleep(time.Until(began.Add(o.Warmup)))
-	means := steps.Of(s.all[i].Group)
+	if lead, _ := s.all[i].Lead(); i == 0 && !lead.Mine {
+		return errors.New("signer 0 has not come to lead")
+	}
+	means, whole := steps.Of(s.all[i].Group), steps.Of(s.all[i].Group)
 	means.Since()
+	whole.Since()
 	for quarter := range 4 {
 		time.Sleep(o.For / 4)
 		took := map[string][]int64{}
@@ -126,12 +159,17 @@ func runMember(o options) error {
 			fmt.Println("  mean ms:", line)
 		}
 	}
-	return nil
+	fmt.Println("signer", i, "mean ms:", whole.Since())
+	return s.releases.save(fmt.Sprint(o.Dir, "/", i, releasesSuffix), began.Add(o.Warmup))
 }
 
 func printTimes(took map[string][]int64) {
 	for _, what := range slices.Sorted(maps.Keys(took)) {
 		ms, n := slices.Sorted(slices.Values(took[what])), len(took[what])
-		fmt.Printf("%s: least %d ms, p50 %d, p90 %d, p99 %d, most %d, of %d\n", what, ms[0], ms[n/2], ms[n*9/10], ms[n*99/100], ms[n-1], n)
+		var sum int64
+		for _, one := range ms {
+			sum += one
+		}
+		fmt.Printf("%s: mean %.1f ms, least %d, p50 %d, p90 %d, p99 %d, most %d, of %d\n", what, float64(sum)/float64(n), ms[0], ms[n/2], ms[n*9/10], ms[n*99/100], ms[n-1], n)
 	}
 }

@@ -36,7 +36,7 @@ func (s *signers) startSequencer(o options, i int, dir string, keys []ed25519.Pr
 	}
 	submit := client.New(own.SubmitURL())
 	signer, err := sequencer.Open(context.Background(), sequencer.Config{
-		Genesis: s.network.Genesis, Key: s.network.SequencerKey, Node: submit, Group: s.all[i].Group,
+		Genesis: s.network.Genesis, Key: s.network.SequencerKey, Node: timedNode{submit, &s.releases}, Group: s.all[i].Group,
 		Dir: fmt.Sprint(dir, "/state", i), Log: slog.With("signer", i),
 	})
 	if err != nil {
@@ -69,6 +69,7 @@ func (s *signers) build(o options, i int, signer *sequencer.Sequencer) {
 		time.Sleep(time.Until(due))
 		complete := time.Now()
 		if proposal, err := block.Propose(ctx); err == nil {
+			s.releases.note(signer.Head().Height, func(r *release) { r.Proposed, r.Signed = complete, time.UnixMilli(int64(signer.Head().TimeMs)) })
 			go func() {
 				if sealed, err := proposal.Wait(ctx); err == nil {
 					s.confirm(i, sealed.Header, complete)

@@ -67,7 +67,8 @@ type signers struct {
 	network refchain.Network
 	shown   [3]sync.Map // from a block's height to when each member's journal showed it
 
-	running sync.WaitGroup // sequencers and their nodes
+	running  sync.WaitGroup // sequencers and their nodes
+	releases releases
 
 	mu      sync.Mutex
 	commits []commit
