@@ -73,6 +73,7 @@ func (s *Scenario) validate() error {
 func (f *faults) machines(m Machines) {
 	f.need((m.Count == 0 && m.Cores == 0) || (m.Count > 0 && m.Cores > 0), "machines needs a count and cores")
 	f.need(!slices.ContainsFunc(m.Slowness, func(x float64) bool { return !(x > 0) }), "machines.slowness must be positive")
+	f.need(!slices.ContainsFunc(m.Withheld, func(x float64) bool { return !(x >= 0 && x < 1) }), "machines.withheld must be from 0 to below 1")
 }
 
 func (f *faults) network(n *Network) {

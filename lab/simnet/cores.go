@@ -1,6 +1,7 @@
 package simnet
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
@@ -18,14 +19,19 @@ type computer struct {
 
 	crowding float64 // threads to a core, or 1
 	countAt  time.Duration
+
+	stalls stalls
 }
 
-func newComputers(m scenario.Machines, now time.Duration) []computer {
+func newComputers(m scenario.Machines, now time.Duration, seed uint64) []computer {
 	computers := make([]computer, m.Count)
 	for i := range computers {
 		computers[i] = computer{cores: m.Cores, slowness: 1, countAt: now}
 		if len(m.Slowness) > 0 {
 			computers[i].slowness = m.Slowness[i%len(m.Slowness)]
+		}
+		if len(m.Withheld) > 0 {
+			computers[i].stalls = stalls{share: m.Withheld[i%len(m.Withheld)], rand: rand.New(rand.NewPCG(seed, uint64(i))), from: now, until: now}
 		}
 	}
 	return computers

@@ -124,6 +124,8 @@ func (s *shard) handle(e entry) {
 	s.handled++
 	if h.paused {
 		h.held = append(h.held, e.event)
+	} else if at := h.runsAt(); at > e.at && needsProcessor(e.event) {
+		s.schedule(int(e.slot), at, e.event)
 	} else {
 		e.event.fire(h)
 	}

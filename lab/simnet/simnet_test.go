@@ -364,3 +364,16 @@ func BenchmarkThousandNodes(b *testing.B) {
 		b.ReportMetric(float64(n.Events()), "events")
 	}
 }
+
+func TestAMachineStandsStillForTheShareThatIsWithheld(t *testing.T) {
+	n, probes := build(t, "machines: {count: 2, cores: 4, withheld: [0.75, 0]}\nnodes: [{count: 2}]", Options{Costs: Costs{StateWrite: 10 * time.Millisecond}})
+	n.RunUntil(0)
+	for _, p := range probes[:2] {
+		p.host.Call(func() {
+			p.env.Do(machine.Job{Queue: machine.Apply, Cost: machine.Cost{StateWrites: 1000}}, func() { p.lastAt = p.host.Now() })
+		})
+	}
+	n.RunUntil(time.Minute)
+	within(t, "10 s of work with three quarters withheld", probes[0].lastAt, 36_000, 44_000)
+	within(t, "the same on the other machine", probes[1].lastAt, 10_000, 10_000)
+}
