@@ -317,8 +317,6 @@ func (n *node) Header(block chain.Ref) *chain.Header { return n.headers[block.Ha
 
 func (n *node) Holds(block chain.Ref) bool { return !n.blocks[block.Hash].IsZero() }
 
-func (n *node) Arriving(*chain.Header, int, time.Time, bool) {}
-
 func (n *node) Needs(h *chain.Header) (body, diff bool) {
 	lacks := n.blocks[h.Hash()].IsZero()
 	return lacks, lacks

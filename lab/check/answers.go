@@ -221,11 +221,12 @@ func (n *Node) checkState(at time.Duration, s Status, head *block) {
 // hasData gives the node its whole time to refuse again.
 func (n *Node) hasData(at time.Duration) { n.dataAt, n.awaited = max(n.dataAt, at), 0 }
 
-// Receiving notes more bytes of blocks that need not be whole: chunks, or honest peers' answers.
-func (n *Node) Receiving(at time.Duration, bytes int64) {
+// Receiving notes more bytes of honest peers' answers, which need not be whole, and more time for which the downlink has been in use.
+// Neither is withholding. A link counts as full while it is in use for half of the time, since senders back off after a loss.
+func (n *Node) Receiving(at time.Duration, honestBytes int64, linkBusy time.Duration) {
 	n.c.mu.Lock()
 	defer n.c.mu.Unlock()
-	excused := max(min(time.Duration(bytes)*time.Second/leastPace, at-n.dataAt, mayAwaitBlock-n.awaited), 0)
+	excused := max(min(time.Duration(honestBytes)*time.Second/leastPace+2*linkBusy, at-n.dataAt, mayAwaitBlock-n.awaited), 0)
 	n.dataAt, n.awaited = n.dataAt+excused, n.awaited+excused
 }
 

@@ -2,17 +2,21 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tessel-network/tessel/internal/machine"
+	"github.com/tessel-network/tessel/lab/simnet"
 	"github.com/tessel-network/tessel/wire"
 )
 
 // owed counts, for the checker, the bytes that come from honest peers while they owe a node bodies or diffs,
-// and those of any peer's chunks, unverified. It reads the network, and not what the node believes.
+// and the time for which its downlink is in use. It reads the network, and not what the node believes.
 type owed struct {
 	env   machine.Env
 	by    map[*machine.Peer]*debt
 	bytes int64 // since the last take
+
+	own, shared time.Duration // what Host.Inbound last gave
 }
 
 type debt struct {
@@ -33,9 +37,6 @@ func (o *owed) asked(p *machine.Peer, id uint64) {
 func (o *owed) received(p *machine.Peer, m wire.Message) {
 	var id uint64
 	switch m := m.(type) {
-	case *wire.Chunk:
-		o.bytes += int64(m.Chunk.ChunkBytes())
-		return
 	case *wire.Payloads:
 		id = m.ID
 	case *wire.Refusal:
@@ -63,4 +64,12 @@ func (o *owed) take() (bytes int64) {
 	}
 	bytes, o.bytes = o.bytes, 0
 	return bytes
+}
+
+// takeBusy returns for how long the fuller link on the way to a host has been in use since it was last called.
+func (o *owed) takeBusy(h *simnet.Host) time.Duration {
+	own, shared := h.Inbound()
+	busy := max(own-o.own, shared-o.shared)
+	o.own, o.shared = own, shared
+	return busy
 }

@@ -24,6 +24,7 @@ type downlink struct {
 	tipAt     time.Duration     // when a parent's piece last came
 	loss      lossRate
 	answerers answerers
+	room      room
 
 	sparedUntil time.Duration // the parents leave room for an urgent answer
 }

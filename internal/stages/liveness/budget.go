@@ -3,7 +3,6 @@ package liveness
 import (
 	"time"
 
-	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/stages/stage"
 )
 
@@ -11,10 +10,9 @@ const (
 	// DataTimeout is how long a node refuses queries for a distant chain that sends no
 	// block data, while it could take some.
 	DataTimeout = 10 * time.Second
-	// A block cannot be verified until it is whole, and on a thin link that takes longer than DataTimeout. So the time in which
-	// its bytes come at leastPace, in bytes a second, is given back, up to maxInTransit between one verified block and the next.
-	// That lets two full blocks share a link of 100 kbit/s, and is the most that a peer gains by sending junk.
-	leastPace    = 1 << 10
+	// A block cannot be verified until it is whole, and on a thin link that takes longer than DataTimeout. So the time in which the
+	// downlink may be why none is whole is given back, up to maxInTransit between one verified block and the next.
+	// That lets two full blocks share a link of 100 kbit/s.
 	maxInTransit = 3 * time.Minute
 	// slowJob is the wait for a commit from which the fetcher holds downloads back. Any job that takes as long may be why no data comes.
 	slowJob = 500 * time.Millisecond
@@ -27,7 +25,7 @@ const (
 //
 // Invariants: it runs down only while the node is behind and waits for nothing but its peers. It is filled
 // by block data of a distant chain, and by finality that has passed every header that it was spent on.
-// Bytes that are not verified yet only give back time in which they came, and never begin a refusal.
+// A thin downlink only gives back time that has passed, and never begins a refusal.
 type budget struct {
 	left    time.Duration
 	spentOn uint64 // the highest header that the node has been behind since it last caught up
@@ -99,24 +97,19 @@ func (m *Monitor) DataArrived(n *stage.Node) {
 	m.run()
 }
 
-// DataArriving notes some bytes of a block that is not whole yet, which have come since a time.
-// Those of another chain count only on a full downlink, where they are what the awaited ones wait for.
-func (m *Monitor) DataArriving(h *chain.Header, bytes int, since time.Time, linkIsFull bool) {
+// HeldUp gives back at most so much of the time since a moment, for which the node's downlink may have been why no data came.
+func (m *Monitor) HeldUp(since time.Time, most time.Duration) {
 	b := &m.budget
-	if !b.behind || b.left == 0 {
+	if !b.behind {
 		return
-	}
-	if n := m.tree.Get(h.Ref()); !linkIsFull && (n == nil || !m.awaited(n)) {
-		return
-	}
-	if m.charge(); b.left == 0 {
+	} else if m.charge(); b.left == 0 {
 		return
 	}
 	if since.Before(b.transitTo) {
 		since = b.transitTo
 	}
 	// Defence: an answer that never ends prolongs a refusal only for a bounded time.
-	took := min(m.loop.Now().Sub(since), time.Duration(bytes)*time.Second/leastPace, maxInTransit-b.inTransit, DataTimeout-b.left)
+	took := min(m.loop.Now().Sub(since), most, maxInTransit-b.inTransit, DataTimeout-b.left)
 	if took > 0 {
 		b.left, b.inTransit, b.transitTo = b.left+took, b.inTransit+took, since.Add(took)
 	}
