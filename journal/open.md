@@ -12,7 +12,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
 | [B5112](bugs/B5112-geth-offers-what-was-given-up.md) | If a signer's geth lacks the guide's `--txpool.nolocals`, a transaction that was given up while it waited can be executed later. Give it that flag. | open | P107 |
-| [B5600](bugs/B5600-a-thin-link-passed-for-withholding.md) | On a downlink of about 150 kbit/s or less, a node that fetches large blocks of a heavier chain can answer from its old head meanwhile. | partly open | 3: P25 |
+| [B5600](bugs/B5600-a-thin-link-passed-for-withholding.md) | Without UDP, on a downlink of about 64 kbit/s or less, a node that fetches large blocks of a heavier chain now and then answers from its old head meanwhile. So it does on any link where one block needs over three minutes. | partly open | 3: P25 |
 
 **These stop the chain or finality.**
 
@@ -93,7 +93,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B5516](bugs/B5516-signer-checks-for-no-room.md) | A signer whose state is damaged builds another beside it without checking for room, and fails if the disk fills. Free some disk, and start it again. | open | 2: P13 |
 | [B5602](bugs/B5602-a-slow-disk-makes-a-refusal-endless.md) | While its commits take seconds and new blocks keep coming, a node that has heard of a heavier chain which nobody supplies refuses queries for as long as that lasts. | open | 3: P25, P26 |
 | [B5605](bugs/B5605-a-mild-udp-policer-is-never-left.md) | Behind a policer that allows UDP only a little more than the chain needs, a node stays one to three seconds late, though TCP would be on time. `doctor` may not say why. | open | 5: P42 |
-| [B5608](bugs/B5608-junk-prolongs-a-refusal.md) | If nobody supplies a signed, heavier chain, a peer that slowly sends junk for its blocks can make a node refuse queries for 190 s, not 10. | open | 3: P25 |
+| [B5608](bugs/B5608-junk-prolongs-a-refusal.md) | If nobody supplies a signed, heavier chain, slow junk for its blocks can make a node refuse queries for 190 s, not 10. That now takes a node that has no UDP, or gets no blocks of 32 KB or more at 4 Mbit/s meanwhile. | partly open | 3: P25 |
 
 <!-- end of generated text -->
 

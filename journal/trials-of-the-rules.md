@@ -19,7 +19,6 @@ A find repeated, and passed with its trigger left out. Each has [a page](bugs/RE
 The fixes that these finds led to were run against the finder's script, but had no trial of their own.
 
 The testers of the fixes also read the tests that those had replaced. They found the successors as strict, but for small gaps. One is left among the signers': no test bounds for how long a leader signs on a branch that finality has ruled out.
-**The simulator's judge is looser,** for [B5600](bugs/B5600-a-thin-link-passed-for-withholding.md), and more so than it need be: it excuses a refusal for any peer's chunks, unverified and of any block.
 
 ## What the fixes cost at the tip
 

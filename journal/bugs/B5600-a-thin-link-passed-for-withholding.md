@@ -1,6 +1,6 @@
 # B5600. On a thin link a node answered from a branch that the chain had left, though no peer withheld
 
-**Partly open.** On a downlink of about 150 kbit/s or less, a node that fetches large blocks of a heavier chain can answer from its old head meanwhile.
+**Partly open.** Without UDP, on a downlink of about 64 kbit/s or less, a node that fetches large blocks of a heavier chain now and then answers from its old head meanwhile. So it does on any link where one block needs over three minutes.
 
 Kind: data. Promise: 3: P25.
 
@@ -15,26 +15,35 @@ Only a verified body or diff renewed the refusal, and a block cannot be verified
 
 ## Fix
 
-The fetcher and the relay report the bytes of blocks that are not whole yet. The time in which those of an awaited chain come, at 1 KiB a second or more, is given back to the 10 s, up to three minutes between two verified blocks.
-Such bytes give back only time that has passed, however many peers send them, and never begin a refusal or bring one back. The script now has no wrong answer in 178 at 0.6 Mbit/s, and none in 179 at 1.2.
+**The 10 s do not count time in which the node's own downlink may be why no block is whole,** up to three minutes between two verified blocks. That is time in which the link is full, or brings any block that was asked for.
+But a link that has carried 32 KiB at 4 Mbit/s in the last 5 s has room, and then all time counts. No peer can feign such a burst, so none can make a thin node's refusal lapse. The same rule limits [B5608](B5608-junk-prolongs-a-refusal.md).
+
+A first fix counted only the bytes of the awaited chain, in chunks or answers. A trace showed why that still lapsed on very thin links. Chunks that were of no use clogged the link for 8 s before any answer came, and the transport's `DownBusy` flickered while a block of the old branch took the link.
+
+| Simulated draws in which it lapsed, with UDP and without | 64 kbit/s | 100 | 150 | 400 to 2,000 |
+|---|---|---|---|---|
+| The first fix, of 10 each | 4 and 4 | 2 and 8 | 0 and 4 | none |
+| This rule, of 16 each | 0 and 2 | none | none | none, from 250 to 5,000 |
+
+On real processes the tester's script had no wrong answer in 177, at each of 0.15, 0.6 and 1.2 Mbit/s (one run each).
 
 | Considered | Outcome |
 |---|---|
-| Stop the time only while the downlink is full | Not built. The transport takes peers with thin uplinks for a full downlink, and an honest peer that is slow does not withhold either |
-| Count only the answers for the awaited chain | In simulation the node still answered for 6 s at 0.6 Mbit/s. Chunks had filled its link, and then a block of the old branch that it had asked for. So chunks of the awaited chain count too, and on a full downlink any block that was asked for |
-| A least pace of 8 KiB a second | At 100 kbit/s it lapsed in 15 draws of 16, and at 150 in 8. With 1 KiB those are 5 and 2 of 10 |
+| Stop the time only while all peers' datagrams are delayed | Not built. A policer or a fair queue delays no idle peer, so wrong answers would return on such links |
+| Take a link that was once wide to have room while some peer's datagrams are prompt | The commit "Take a prompt peer for proof that the downlink has room". After a link had narrowed, it lapsed in 2 draws of 40. Junk still prolonged the refusal in all 24 |
+| Count a full link only while a request is open | It lapsed in 5 draws of 20 at 600 and 900 kbit/s, where the relay brought the first blocks |
 
-The simulator's checker excuses the same time, by the bytes that it sees on the network: any chunks, and what honest peers send while they owe blocks. A hostile peer's answer excuses nothing there. The outside check is unchanged.
+The simulator's judge excuses only what it sees on the network: honest peers' answers, and twice the time for which the node's link was in use. It no longer excuses a refusal for any peer's chunks.
 
 ## What is left
 
-From 250 kbit/s up, no simulated draw lapsed. Below that some do, mostly without UDP. That was not traced; probably TCP delivers nothing in order for 10 s after a loss. A block that needs over three minutes also ends the refusal.
+In the one draw that was traced, no connection delivered anything in order for many seconds, and no delay was measured either. Such a node [hardly catches up at all](B380-upkeep-on-a-slow-downlink.md).
 
 ## Tests
 
-`steady.TestARefusalLastsWhileHonestPeersFillAThinDownlink` fails without the fix, and is the bound. `TestARefusalLastsOnAVeryThinDownlinkToo` shows the rest, and may fail.
-`liveness.TestBytesOfABlockProlongARefusalOnlyWhileTheyComeAndForABoundedTime` has the rule and its limits, and `check.TestStories` five doctored records.
+`steady.TestARefusalLastsWhileHonestPeersFillAThinDownlink` is the bound, from 100 kbit/s. `TestARefusalLastsOnAVeryThinDownlinkToo` shows the rest, and may fail.
+`fetch.TestARefusalLastsOnALinkThatWasWideAndIsNowThin` guards the proof of room, `liveness.TestAThinDownlinkProlongsARefusalOnlyWhileItIsFullAndForABoundedTime` has the limits, and `check.TestStories` eight doctored records.
 
 ## Cost
 
-A node cannot tell junk from a slow answer until it ends. So if a signed, heavier chain is withheld by everyone, a peer that keeps sending junk for it can make the refusal last 190 s, not 10. That is [B5608](B5608-junk-prolongs-a-refusal.md). A thin node refuses at times when it used to answer from an old head.
+A thin node refuses at times when it used to answer from an old head. On a link that shows room, an honest peer that needs over 10 s for a block counts as withholding, as P25 says: nothing tells it from one that sends junk.

@@ -957,7 +957,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5605](B5605-a-mild-udp-policer-is-never-left.md) | A UDP policer a little above the chain's rate is never left | open |
 | [B5606](B5606-one-honest-peer-stays-seconds-behind.md) | Among Sybils, a node that has caught up from one honest peer can stay seconds behind | open |
 | [B5607](B5607-a-thin-newcomer-drops-chunks-of-state.md) | A new node with a checkpoint, on a thin link, throws away whole chunks of state | open |
-| [B5608](B5608-junk-prolongs-a-refusal.md) | A peer that sends junk for a withheld chain prolongs a refusal | open |
+| [B5608](B5608-junk-prolongs-a-refusal.md) | A peer that sends junk for a withheld chain prolongs a refusal | partly open |
 | [B5860](B5860-a-proof-excused-old-finality.md) | A proof, or an ancestor's date, kept a node fresh past `maxFinalAge` | fixed |
 | [B5890](B5890-judge-awaited-an-event-after-an-unwind.md) | A judge waited for an event that was not due, after `db unwind` | fixed |
 

@@ -164,7 +164,16 @@ func (s *story) refusesThrough(commits int, each time.Duration) {
 // refusesWhileReceiving has the node refuse for a far chain for some statuses, before each of which honest peers send it bytes.
 func (s *story) refusesWhileReceiving(statuses int, bytes int64) {
 	for range statuses {
-		s.Receiving(s.now+2*time.Second, bytes)
+		s.Receiving(s.now+2*time.Second, bytes, 0)
+		s.says(record.Syncing, s.a[1], fetched(10, 1))
+	}
+}
+
+// refusesWhileBusy does the same, while its downlink is in use for so long in each 2 s.
+func (s *story) refusesWhileBusy(statuses int, busy time.Duration) {
+	s.says(record.Live, s.a[1])
+	for range statuses {
+		s.Receiving(s.now+2*time.Second, 0, busy)
 		s.says(record.Syncing, s.a[1], fetched(10, 1))
 	}
 }
@@ -367,6 +376,9 @@ func TestStories(t *testing.T) {
 			s.Fed(s.now)
 			s.refusesWhileReceiving(50, 2<<10)
 		}},
+		{"refusing while its downlink is full", "", func(s *story) { s.refusesWhileBusy(30, 1500*time.Millisecond) }},
+		{"refusing while another chain takes a tenth of its downlink", "3: still refuses", func(s *story) { s.refusesWhileBusy(10, 200*time.Millisecond) }},
+		{"refusing for over three minutes of a full downlink", "3: still refuses", func(s *story) { s.refusesWhileBusy(97, 2*time.Second) }},
 		{"refusing through commits of 3 s", "", func(s *story) { s.refusesThrough(10, 3*time.Second) }},
 		{"refusing through too many of them", "3: still refuses", func(s *story) { s.refusesThrough(20, 3*time.Second) }},
 		{"refusing through commits that are barely slow", "3: still refuses", func(s *story) { s.refusesThrough(20, 510*time.Millisecond) }},

@@ -67,7 +67,11 @@
 - name: An answer that never ends prolongs a refusal only for a bounded time
   old: 'maxInTransit-b.inTransit, '
   new: ''
-  test: TestBytesOfABlockProlongARefusalOnlyWhileTheyComeAndForABoundedTime
+  test: TestAThinDownlinkProlongsARefusalOnlyWhileItIsFullAndForABoundedTime
+- name: Junk on a link that has room does not prolong a refusal
+  old: 'if !f.inflow.link.DownAmple {'
+  new: 'if true {'
+  test: TestAnswersThatNeverEndDoNotProlongARefusalOnALinkThatShowsRoom
 
 # The address book.
 - name: One source fills at most 128 entries

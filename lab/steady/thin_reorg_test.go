@@ -35,7 +35,7 @@ func answersAmidAReorg(t *testing.T, down scenario.Rate, blockedUDP float64, tak
 
 func TestARefusalLastsWhileHonestPeersFillAThinDownlink(t *testing.T) {
 	testmark.Slow(t)
-	for _, down := range []scenario.Rate{250 * scenario.Kbit, 600 * scenario.Kbit, 1200 * scenario.Kbit} {
+	for _, down := range []scenario.Rate{100 * scenario.Kbit, 150 * scenario.Kbit, 250 * scenario.Kbit, 600 * scenario.Kbit, 1200 * scenario.Kbit} {
 		for _, blockedUDP := range []float64{0, 1} {
 			if live := answersAmidAReorg(t, down, blockedUDP, 0); live > 0 {
 				t.Errorf("at %v, with blocked_udp %v, it answered from the old branch for %v", down, blockedUDP, live)
@@ -46,8 +46,8 @@ func TestARefusalLastsWhileHonestPeersFillAThinDownlink(t *testing.T) {
 
 func TestARefusalLastsOnAVeryThinDownlinkToo(t *testing.T) {
 	testmark.KnownRace(t, "B5600")
-	for take := range uint64(3) {
-		if live := answersAmidAReorg(t, 100*scenario.Kbit, 1, take); live > 0 {
+	for take := range uint64(16) {
+		if live := answersAmidAReorg(t, 64*scenario.Kbit, 1, take); live > 0 {
 			t.Errorf("in take %d it answered from the old branch for %v", take, live)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/tessel-network/tessel/internal/stages/liveness"
 	"github.com/tessel-network/tessel/internal/stages/stagetest"
 	"github.com/tessel-network/tessel/internal/stages/view"
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 func start(t *testing.T, allowStale bool) *stagetest.Parts {
@@ -77,19 +76,15 @@ func TestARefusalLapsesTenSecondsAfterTheLastDataWhateverHeadersCome(t *testing.
 	want(t, p, view.Live)
 }
 
-// refusalWhile is for how long a node refuses for a far chain while each second brings some bytes of a block, from some peers.
-func refusalWhile(t *testing.T, ofThatChain, linkIsFull bool, peers int, bytes func(second int) int) (refused time.Duration) {
-	p, far, near := start(t, true), stagetest.Grow(stagetest.Genesis, 100, stagetest.Heavier), stagetest.Grow(stagetest.Genesis, 1)
-	p.Headers.Offer(append(far.Headers(), near.Tip())...)
-	h := near.Tip()
-	if ofThatChain {
-		h = far.Headers()[0]
-	}
+// refusalWhile is for how long a node refuses for a far chain, while in each second its downlink is several times said to have held it up.
+func refusalWhile(t *testing.T, reports int, heldUp func(second int) time.Duration) (refused time.Duration) {
+	p := start(t, true)
+	p.Headers.Offer(stagetest.Grow(stagetest.Genesis, 100).Headers()...)
 	want(t, p, view.Syncing)
 	for second := range 600 {
 		p.Pass(time.Second)
-		for range peers {
-			p.Liveness.DataArriving(h, bytes(second), p.Now().Add(-time.Second), linkIsFull)
+		for range reports {
+			p.Liveness.HeldUp(p.Now().Add(-time.Second), heldUp(second))
 		}
 		if mode, _ := decide(p); mode != view.Live {
 			refused += time.Second
@@ -98,42 +93,31 @@ func refusalWhile(t *testing.T, ofThatChain, linkIsFull bool, peers int, bytes f
 	return refused + time.Second
 }
 
-func TestBytesOfABlockProlongARefusalOnlyWhileTheyComeAndForABoundedTime(t *testing.T) {
-	during := func(from, to, bytes int) func(int) int {
-		return func(second int) int {
+func TestAThinDownlinkProlongsARefusalOnlyWhileItIsFullAndForABoundedTime(t *testing.T) {
+	during := func(from, to int, heldUp time.Duration) func(int) time.Duration {
+		return func(second int) time.Duration {
 			if second < from || second >= to {
 				return 0
 			}
-			return bytes
+			return heldUp
 		}
 	}
 	for _, c := range []struct {
-		name        string
-		ofThatChain bool
-		linkIsFull  bool
-		peers       int
-		bytes       func(second int) int
-		seconds     time.Duration
+		name    string
+		reports int
+		heldUp  func(second int) time.Duration
+		seconds time.Duration
 	}{
-		{"a minute of a thin link", true, false, 1, during(0, 60, 1<<10), 70},
-		{"shared by four peers", true, false, 4, during(0, 60, 256), 70},
-		{"junk without end", true, false, 1, during(0, 600, 1<<20), 190},
-		{"one burst from many peers", true, false, 50, during(8, 9, 1<<20), 11},
-		{"a drip", true, false, 1, during(0, 600, 20), 11},
-		{"bytes after it has lapsed", true, false, 1, during(10, 600, 1<<20), 10},
-		{"bytes of another chain", false, false, 1, during(0, 600, 1<<20), 10},
-		{"a link that those keep full", false, true, 1, during(0, 60, 64<<10), 70},
+		{"a minute of a thin link", 1, during(0, 60, time.Second), 70},
+		{"shared by four peers", 4, during(0, 60, time.Second/4), 70},
+		{"junk without end", 1, during(0, 600, time.Hour), 190},
+		{"one burst from many peers", 50, during(8, 9, time.Hour), 11},
+		{"a drip", 1, during(0, 600, 20*time.Millisecond), 11},
+		{"bytes after it has lapsed", 1, during(10, 600, time.Hour), 10},
 	} {
-		if got := refusalWhile(t, c.ofThatChain, c.linkIsFull, c.peers, c.bytes); got != c.seconds*time.Second {
+		if got := refusalWhile(t, c.reports, c.heldUp); got != c.seconds*time.Second {
 			t.Errorf("with %s it refused for %v, not %d s", c.name, got, c.seconds)
 		}
-	}
-}
-
-func TestJunkOnALinkThatHasRoomDoesNotProlongARefusal(t *testing.T) {
-	testmark.KnownBug(t, "B5608")
-	if refused := refusalWhile(t, true, false, 1, func(int) int { return 1 << 10 }); refused > liveness.DataTimeout+time.Second {
-		t.Errorf("it refused for %v, though no block came", refused)
 	}
 }
 

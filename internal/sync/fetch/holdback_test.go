@@ -53,6 +53,8 @@ type (
 	idleRelay  struct{ Relay }
 )
 
+func (emptyChain) HeldUp(time.Time, time.Duration) {}
+
 func (emptyChain) Needs(*chain.Header) (body, diff bool) { return true, true }
 func (equalPeers) Score(*machine.Peer) float64           { return 0 }
 func (idleRelay) UplinkOf(*machine.Peer) float64         { return 1e6 }
