@@ -11,13 +11,28 @@ import (
 // times the work on the packet. So during a burst of packets, a socket is read
 // only at ticks, as a network card holds back its interrupts. Each connection
 // then also acknowledges once a tick, and not at every other packet.
+//
+// Counting packets finds a burst only after several wake-ups, and its end only
+// after one more. So whoever takes the packets may say where it stands.
+
+// Burst is what some packets say about those that follow. Of several, the greatest holds.
+type Burst int
 
 const (
-	// readTick is the most that this adds to a hop, and twice the mean.
+	// Unknown leaves the decision to the packets' pace.
+	Unknown Burst = iota
+	// Ended means that the last was the end of a message.
+	Ended
+	// Continues means that the rest of a message is just behind them.
+	Continues
+)
+
+const (
+	// readTick is about the most that this adds to a hop, and twice the mean.
 	readTick = alarm.Tick
-	// burstPackets in a row, each within two ticks of the last, start the
+	// BurstPackets in a row, each within two ticks of the last, start the
 	// ticking. A header or a small block is never held.
-	burstPackets = 4
+	BurstPackets = 4
 	// floodPackets a tick is a fraction of the smallest buffer that a system
 	// gives a socket. A faster link is read without pause.
 	floodPackets = 48
@@ -32,7 +47,7 @@ type moderator struct {
 	flooded time.Duration // the last tick with floodPackets or more
 }
 
-func (m *moderator) received(now time.Duration, packets int) {
+func (m *moderator) received(now time.Duration, packets int, burst Burst) {
 	if now-m.last > 2*readTick {
 		m.streak = 0
 	}
@@ -40,17 +55,25 @@ func (m *moderator) received(now time.Duration, packets int) {
 		m.tick, m.packets = tick, 0
 	}
 	m.last = now
-	m.streak = min(m.streak+packets, burstPackets)
+	switch burst {
+	case Unknown:
+		m.streak = min(m.streak+packets, BurstPackets)
+	case Ended:
+		m.streak = 0
+	case Continues:
+		m.streak = BurstPackets
+	}
 	m.packets += packets
 	if m.packets >= floodPackets {
 		m.flooded = m.tick
 	}
 }
 
-// pauseUntil returns the next tick, or alarm.Never to wait for a packet.
+// pauseUntil returns a tick, or alarm.Never to wait for a packet. A tick that has brought nothing is the last.
 func (m *moderator) pauseUntil(now time.Duration) time.Duration {
-	if m.streak < burstPackets || now-m.last > 3*readTick/2 || now-m.flooded < 3*readTick {
+	tick := alarm.OnTick(m.last + readTick/4) // one that is any nearer would bring next to nothing
+	if m.streak < BurstPackets || now >= tick || now-m.flooded < 3*readTick {
 		return alarm.Never
 	}
-	return now.Truncate(readTick) + readTick
+	return tick
 }
