@@ -143,8 +143,9 @@ func (m *Monitor) tick() {
 	defer m.mu.Unlock()
 	if s, err := m.sample(); err == nil {
 		m.record(s)
-		m.last.Store(new(m.report(false)))
-		m.statusLog.tell(s.At, m.report(true))
+		summary := m.summary()
+		m.statusLog.tell(s.At, summary)
+		m.last.Store(new(m.complete(summary, false)))
 	}
 }
 

@@ -60,7 +60,10 @@ func StatusOf(c stages.Status, peers api.PeerCounts, addresses []string) api.Sta
 	}
 }
 
-func (m *Monitor) report(private bool) api.Report {
+func (m *Monitor) report(private bool) api.Report { return m.complete(m.summary(), private) }
+
+// summary is the private report without its lists of peers, which are most of its cost.
+func (m *Monitor) summary() api.Report {
 	s := m.latest
 	r := api.Report{
 		Status:         StatusOf(s.Chain, api.PeerCounts{Inbound: s.Peers.Inbound, Outbound: s.Peers.Outbound}, s.Addresses),
@@ -76,7 +79,6 @@ func (m *Monitor) report(private bool) api.Report {
 		Lag:            m.timeline.lag(core.Answerable, s.At.Add(-lagWindow)),
 		Reachability:   string(s.Peers.Reachability),
 		KnownAddresses: s.Peers.NewAddresses + s.Peers.TriedAddresses,
-		Connections:    connections(s.Peers.Peers, private),
 		Banned:         len(s.Peers.Bans),
 		Reorgs:         m.timeline.recentReorgs(),
 	}
@@ -97,6 +99,13 @@ func (m *Monitor) report(private bool) api.Report {
 	r.Findings = diagnose(evidence{Facts: m.facts, Sample: s, first: m.first, lag: m.timeline.lag(core.Answerable, dated), saveTime: m.timeline.usualSaveTime(), losing: m.progress.losing(),
 		diskLackingBytes: m.disk.lackingBytes(), waits: m.waits, late: m.lateness.byStep(), cpu: m.cpu.lately(),
 		usualSteps: m.timeline.usualSteps(dated), rates: now.ratesSince(ago(int(lateWindow / time.Second)))})
+	return r
+}
+
+// complete takes over a summary.
+func (m *Monitor) complete(r api.Report, private bool) api.Report {
+	s := &m.latest
+	r.Connections = connections(s.Peers.Peers, private)
 	if private {
 		for _, ban := range s.Peers.Bans {
 			r.Bans = append(r.Bans, api.Ban{ID: p2p.LibP2PID(ban.ID).String(), Reason: ban.Reason, UntilMs: unixMs(ban.Until)})

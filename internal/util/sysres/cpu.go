@@ -26,10 +26,10 @@ var cpuHierarchies = []hierarchy{
 // ReadCPU takes a reading from the root of the file system. What cannot be read counts as zero.
 func ReadCPU(root fs.FS) (c CPU) {
 	read := reader(root)
-	threads, _ := fs.Glob(root, "proc/self/task/*/schedstat")
+	threads, _ := fs.ReadDir(root, "proc/self/task")
 	for _, thread := range threads {
 		var ran, queued time.Duration
-		fmt.Sscan(read(thread), &ran, &queued)
+		fmt.Sscan(read("proc/self/task", thread.Name(), "schedstat"), &ran, &queued)
 		c.Ran, c.Queued = c.Ran+ran, c.Queued+queued
 	}
 	var label string

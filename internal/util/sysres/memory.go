@@ -103,6 +103,9 @@ func (h hierarchy) directories(groups, mounts string) (dirs []string) {
 	}
 	for line := range strings.Lines(mounts) {
 		place, kind, _ := strings.Cut(line, " - ")
+		if !strings.HasPrefix(kind, h.fsType) { // scanning is slow, and there may be hundreds of mounts
+			continue
+		}
 		var skipped, top, mountPoint, fsType, options string
 		_, placeErr := fmt.Sscan(place, &skipped, &skipped, &skipped, &top, &mountPoint)
 		_, kindErr := fmt.Sscan(kind, &fsType, &skipped, &options)
