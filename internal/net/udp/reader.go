@@ -91,8 +91,6 @@ func (r *Reader) SetTimer(at time.Duration) {
 	}
 }
 
-const understudies = 2
-
 // Run returns once the reader is closed.
 func (r *Reader) Run(timer func()) {
 	batch := newBatch()
@@ -118,28 +116,7 @@ func (r *Reader) Run(timer func()) {
 		}
 		return again || !r.sleep(unread)
 	}
-	// Understudies wait for the same events on threads of their own, and whichever first has a core does the round.
-	var reading sync.Mutex
-	for range understudies {
-		go func() {
-			for r.alarm.Block() == nil {
-				if !reading.TryLock() {
-					_ = syscall.Nanosleep(new(syscall.NsecToTimespec(int64(readTick/2))), nil)
-					continue
-				}
-				for round() {
-				}
-				reading.Unlock()
-				runtime.Gosched() // or a job that the round has started would wait for another thread
-			}
-		}()
-	}
-	locked := func() bool {
-		reading.Lock()
-		defer reading.Unlock()
-		return round()
-	}
-	for r.alarm.Await(locked) == nil {
+	for r.alarm.Await(round) == nil {
 	}
 }
 

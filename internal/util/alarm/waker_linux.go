@@ -57,13 +57,6 @@ func (w *waker) Await(done func() bool) error {
 	return w.waits.Read(func(uintptr) bool { return done() })
 }
 
-// Block keeps its thread until the next wake-up, or for a tenth of a second. It fails if the alarm is closed.
-func (w *waker) Block() error {
-	return w.waits.Control(func(epoll uintptr) {
-		_, _ = unix.Poll([]unix.PollFd{{Fd: int32(epoll), Events: unix.POLLIN}}, 100)
-	})
-}
-
 // SetDeadline makes Await fail at a time.
 func (w *waker) SetDeadline(t time.Time) error { return w.epoll.SetReadDeadline(t) }
 
