@@ -106,11 +106,13 @@ type limits struct {
 	tableLeaves int
 	// manyHoles of a salvage are listed however close together they are; see holesPerPage.
 	manyHoles int
+	// From racedShare of the workers' time in stalls, passes are raced; see race.go.
+	racedShare float64
 }
 
 var defaultLimits = limits{
 	groupEntries: 4, groupBytes: 2 << 10, bucketBytes: 10 << 10, extentBytes: 160 << 10, waitingLeaves: 384,
 	taskEdits: 96, crowdEdits: 1 << 13, taskBytes: 1 << 20, residentLevels: 2 * recordLevels,
 	minFileBytes: 8 << 20, minSweepBytes: 1 << 20, minCheckpointBytes: 64 << 20, minRedoBytes: 4 << 20, tableLeaves: 64,
-	minSweepPerLeaf: 1280, maxSweepPerLeaf: 4096, manyHoles: 1 << 16, storeStepBytes: 8 << 20,
+	minSweepPerLeaf: 1280, maxSweepPerLeaf: 4096, manyHoles: 1 << 16, storeStepBytes: 8 << 20, racedShare: 1.0 / 6,
 }

@@ -20,10 +20,10 @@ import (
 )
 
 // openBeside has upkeep in goroutines of its own.
-func openBeside(t *testing.T, fs vfs.FS, memory, workers int, pageCacheBytes int64) *Store {
+func openBeside(t *testing.T, fs vfs.FS, l limits, memory, workers int, pageCacheBytes int64) *Store {
 	o := tinyOptions(fs, memory)
 	o.Inline, o.Workers, o.PageCacheBytes = false, workers, pageCacheBytes
-	s, err := open(o, tiny)
+	s, err := open(o, l)
 	must(t, err)
 	return s
 }
@@ -74,6 +74,15 @@ func wander(t *testing.T, s *Store, head *modelBlock, random *rand.Rand, known *
 
 func TestUpkeepBesideBlocksSurvivesAFailedWriteAPowerCutOrCloseAtAnyMoment(t *testing.T) {
 	testmark.Slow(t)
+	surviveFaults(t, tiny, 1)
+}
+
+func TestRacedPassesSurviveAFailedWriteAPowerCutOrCloseAtAnyMoment(t *testing.T) {
+	testmark.Slow(t)
+	surviveFaults(t, alwaysRaced, 2)
+}
+
+func surviveFaults(t *testing.T, l limits, leastWorkers int) {
 	eachSeed(t, 3, func(t *testing.T, seed uint64) {
 		random, fs := seeded(seed), vfs.NewCrashableMem()
 		var known sync.Map
@@ -96,7 +105,7 @@ func TestUpkeepBesideBlocksSurvivesAFailedWriteAPowerCutOrCloseAtAnyMoment(t *te
 				durable.Store(opened.Load().checkpointer.last.Load().sequence)
 				cut.Store(disk.CrashClone(loss))
 				return nil
-			})), tinyMemories[random.IntN(3)], 1+random.IntN(3), random.Int64N(2))
+			})), l, tinyMemories[random.IntN(3)], leastWorkers+random.IntN(3), random.Int64N(2))
 			found, ok := known.Load(s.Head())
 			if !ok {
 				t.Fatalf("%s was never the head", s.Head())

@@ -34,6 +34,7 @@
 // describes its hashing, and then does that in batches too (circuit.go). Given a window of final blocks it
 // visits each bucket once, and yields the root after every block. A long replay spills its windows to disk (spill.go).
 // A backlog above finality goes in runs (run.go). As many workers read at once as keep the disk busy (depth.go).
+// While threads lose their cores (stalls.go), the tasks of a block are raced, so that it waits for no one thread (race.go).
 // A key that is written again and again has its siblings remembered, and then needs no read (siblings.go).
 //
 // # How it is saved

@@ -35,7 +35,7 @@ const (
 var suffixes = [logCount]string{".extents", ".values", ".pages", ".history", ".mirror"}
 
 const (
-	appendBufferBytes                 = 64 << 10
+	appendBufferBytes, gatherBytes    = 64 << 10, 2 << 20
 	writebackBytes, maxWritebackBytes = 1 << 20, 16 << 20
 	// A log has about filesPerLog files, so that all can stay open at any size of state.
 	filesPerLog  = 64
@@ -104,6 +104,8 @@ type log struct {
 	mirror       *log // has the same bytes at the same addresses; may be nil
 	// uncached has new files written past the page cache. A flush then skips to the end of a block.
 	uncached atomic.Bool
+	// gathers leaves a block's writes to the next flush, so that those who append do not queue behind a system call.
+	gathers atomic.Bool
 
 	segments atomic.Pointer[[]*segment]
 	end      atomic.Uint64
@@ -252,10 +254,14 @@ func (l *log) put(data []byte) {
 		l.direct.append(data)
 		return
 	}
-	if len(l.buffer)+len(data) > appendBufferBytes {
+	most := appendBufferBytes
+	if l.gathers.Load() {
+		most = gatherBytes
+	}
+	if len(l.buffer)+len(data) > most {
 		l.writeBuffer()
 	}
-	if len(data) > appendBufferBytes {
+	if len(data) > most {
 		l.write(data)
 	} else {
 		l.buffer = append(l.buffer, data...)

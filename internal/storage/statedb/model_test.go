@@ -21,7 +21,7 @@ var tiny = limits{
 	groupEntries: 2, groupBytes: 100, bucketBytes: 200, extentBytes: 600, waitingLeaves: 8,
 	taskEdits: 16, crowdEdits: 40, taskBytes: 2000, residentLevels: 2,
 	minFileBytes: 4 << 10, minSweepBytes: 100, minCheckpointBytes: 4 << 20, minRedoBytes: 64 << 10, tableLeaves: 4,
-	minSweepPerLeaf: 40, maxSweepPerLeaf: 100, manyHoles: 1 << 16, storeStepBytes: 4 << 10,
+	minSweepPerLeaf: 40, maxSweepPerLeaf: 100, manyHoles: 1 << 16, storeStepBytes: 4 << 10, racedShare: defaultLimits.racedShare,
 }
 
 func init() { poisonFreed = true }

@@ -56,10 +56,11 @@ func (n *node) detached() *node {
 type trees struct {
 	*disk
 	heap      *heap
-	preloaded []want // records of the page log, by address
-	stretch   *want  // of the page log, with many records that may be wanted; may be nil
-	stock     *stock // nil if several goroutines use it
-	scratch   *arena // for the pages of nodes outside the heap; may be nil
+	preloaded []want    // records of the page log, by address
+	stretch   *want     // of the page log, with many records that may be wanted; may be nil
+	kept      *keptRuns // lists what is taken from the heap; may be nil
+	stock     *stock    // nil if several goroutines use it
+	scratch   *arena    // for the pages of nodes outside the heap; may be nil
 }
 
 // aside is for nodes that no version will have.

@@ -228,7 +228,7 @@ func (s *salvager) page(n *node, at proof.Prefix) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &pass{trees: s.aside(), workers: s.workers, height: max(s.height, page(n.data).height())}
+	p := &pass{orders: orders{trees: s.aside(), height: max(s.height, page(n.data).height())}, workers: s.workers}
 	var edits []edit
 	if slices.Contains(s.suspects.under(at), true) {
 		err = s.checkPage(n, at)

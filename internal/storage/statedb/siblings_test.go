@@ -33,8 +33,8 @@ func TestABusyKeyIsWrittenWithoutReadsAndRightWhateverHappensAroundIt(t *testing
 			t.Errorf("key %d took %d reads", key, reads)
 		}
 		write(key, []byte("again"))
-		for i := range s.disk.siblings.slots {
-			s.disk.siblings.slots[i].hashes[0][0] ^= 1
+		for i := range *s.disk.siblings.slots.Load() {
+			(*s.disk.siblings.slots.Load())[i].hashes[0][0] ^= 1
 		}
 		write(key, []byte("after a bit has flipped"))
 	}

@@ -20,4 +20,6 @@ func newQueue() (*queue, error) { return nil, errors.ErrUnsupported }
 
 func (*queue) close() {}
 
-func (*queue) readAll([]read) {}
+func (*queue) submit([]read) {}
+
+func (*queue) await([]read) {}
