@@ -1,6 +1,7 @@
 package group
 
 import (
+	"bytes"
 	"crypto/cipher"
 	"crypto/rand"
 	"maps"
@@ -14,8 +15,12 @@ import (
 	"github.com/tessel-network/tessel/chain"
 )
 
-// leastBurstBytes is what a new TCP connection sends at once. Smaller entries stay in Raft's messages.
-const leastBurstBytes = 14 << 10
+const (
+	// leastBurstBytes is what a new TCP connection sends at once. Smaller entries stay in Raft's messages.
+	leastBurstBytes = 14 << 10
+	// maxForeseen is more parts than a block has that fills up within repairTime / 2.
+	maxForeseen = 32
+)
 
 // A burst's urgency is how soon its member could answer for a full block, and one of these.
 const (
@@ -26,6 +31,9 @@ const (
 
 // bursts sends large entries as parcels over UDP, at each member's rate. Raft's message then only names the parcel,
 // and the member's inbox puts the entry back. If that fails despite repairs, so does the message, and Raft sends it again.
+//
+// Most of a block is known before it is signed, and leaves then, in parcels of its own. The message has the start of the
+// entry, and names those that make up the rest. So no link's rate is in a commit. See journal/commit-in-one-round-trip.md.
 type bursts struct {
 	group *Group
 	pacer // whose socket is nil if its port was taken
@@ -42,18 +50,29 @@ type receiver struct {
 	key      [32]byte      // zero while it is silent
 	distance time.Duration // the quickest call to it
 	level    bool
-	ahead    []*burst // that no message has named yet
-	kept     []*burst // for repairs
+	joins    bool          // as in its report
+	foreseen []*burst      // since the last entry, in order
+	ahead    []consignment // that no message has named yet
+	kept     []*burst      // for repairs
+	// The bursts of one entry share their fate, so only the first that is lost counts against the rate.
+	entries, lostEntry uint64
 
 	probing, warned bool
 }
 
+// consignment is an entry on its way to one member. It is the head, which goes in Raft's message, and then the bursts' contents.
+type consignment struct {
+	entry, head []byte
+	bursts      []*burst
+}
+
 func (r *receiver) listens() bool { return r != nil && r.key != [32]byte{} }
 
-// burst is an entry on its way to one member.
+// burst is an entry, or a part of one, on its way to one member.
 type burst struct {
 	id               parcelID
 	entry            []byte
+	ofEntry          uint64 // counts those of its receiver, from 1
 	to               netip.AddrPort
 	mbit, uplinkMbit int
 	urgency          time.Duration // the least goes first
@@ -68,7 +87,7 @@ type burst struct {
 
 // newBurst takes the uplink to carry the path's rate, and the least rate for each two members.
 func (b *bursts) newBurst(r *receiver, entry []byte, mbit int, purpose time.Duration) *burst {
-	made := &burst{entry: entry, to: r.at, mbit: mbit, uplinkMbit: leastMbit * len(b.receivers) / 2, sealer: newSealer(r.key), sent: make(chan struct{}),
+	made := &burst{entry: entry, ofEntry: r.entries + 1, to: r.at, mbit: mbit, uplinkMbit: leastMbit * len(b.receivers) / 2, sealer: newSealer(r.key), sent: make(chan struct{}),
 		urgency: purpose + r.distance/callRoundTrips + onLink(chain.MaxPayloadBytes, mbit), madeAt: time.Now()}
 	rand.Read(made.id[:])
 	return made
@@ -81,7 +100,7 @@ func (b *bursts) learn(m Member, got response, took time.Duration) {
 	defer b.mu.Unlock()
 	r := b.receivers[m.ID()]
 	if r != nil && r.key != theirs.BurstKey { // its rate stays, or one late answer would leave its blocks to TCP until probes had passed again
-		r.key, r.ahead, r.kept = theirs.BurstKey, nil, nil
+		r.key, r.foreseen, r.ahead, r.kept = theirs.BurstKey, nil, nil, nil
 	}
 	if b.socket == nil || theirs.BurstKey == [32]byte{} {
 		return
@@ -91,7 +110,7 @@ func (b *bursts) learn(m Member, got response, took time.Duration) {
 		b.receivers[m.ID()] = r
 	}
 	r.kept = slices.DeleteFunc(r.kept, func(k *burst) bool { return !k.sentAt.IsZero() && time.Since(k.sentAt) > repairTime })
-	r.member, r.distance, r.level = m, min(r.distance, took), b.group.isLevel(theirs)
+	r.member, r.distance, r.level, r.joins = m, min(r.distance, took), b.group.isLevel(theirs), theirs.Joins
 }
 
 // haveFailed reports whether blocks would go to a member by TCP, other than for want of a first probe.
@@ -102,27 +121,64 @@ func (b *bursts) haveFailed(id string) bool {
 	return !r.listens() || (r.mbit == 0 && r.backoff > 0)
 }
 
-// sendAhead sends a proposed entry while Raft saves it here.
-// The entry is not committed, so it must not reach a machine that has left the group.
-func (b *bursts) sendAhead(entry []byte, members roster) {
+// eachLevel visits the members that may be sent what is not committed. That must not reach a machine that has left the group.
+func (b *bursts) eachLevel(members roster, visit func(*receiver)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	maps.DeleteFunc(b.receivers, func(_ string, r *receiver) bool { return members.index(r.member.String()) < 0 })
 	for _, r := range b.receivers {
-		if !r.level {
-			continue
-		}
-		if begun := b.begin(r, entry, forCommit); begun != nil {
-			r.ahead = appendLast(maxParcels, r.ahead, begun)
+		if r.level {
+			visit(r)
 		}
 	}
 }
 
-// begin returns nil if an entry is to go by TCP.
-func (b *bursts) begin(r *receiver, entry []byte, purpose time.Duration) *burst {
-	if len(entry) >= leastBurstBytes && r.listens() && r.mbit > 0 {
-		if begun := b.newBurst(r, entry, r.mbit, purpose); b.send(begun) {
-			r.kept, r.clean = appendLast(maxParcels, r.kept, begun), r.clean+1
+// foresee sends a part of the next entry. A small one can stay in the head, unless an earlier one has left.
+func (b *bursts) foresee(part []byte, members roster) {
+	b.eachLevel(members, func(r *receiver) {
+		if r.joins && (len(part) >= leastBurstBytes || len(r.foreseen) > 0) {
+			if begun := b.begin(r, part, forCommit); begun != nil {
+				r.foreseen = appendLast(maxForeseen, r.foreseen, begun)
+			}
+		}
+	})
+}
+
+// sendAhead sends what is left of a proposed entry, while Raft saves it here.
+func (b *bursts) sendAhead(entry []byte, members roster) {
+	b.eachLevel(members, func(r *receiver) {
+		if c := b.consign(r, entry, r.foreseen, forCommit); len(c.bursts) > 0 {
+			r.foreseen, r.ahead = nil, appendLast(keptEntries, r.ahead, c)
+		}
+	})
+}
+
+// consign uses the last of some bursts, as far as the entry ends with them and they can still be repaired. It begins one for a large rest.
+func (b *bursts) consign(r *receiver, entry []byte, foreseen []*burst, purpose time.Duration) consignment {
+	c := consignment{entry: entry, head: entry}
+	for _, part := range slices.Backward(foreseen) {
+		head, ends := bytes.CutSuffix(c.head, part.entry)
+		if !ends || time.Since(part.madeAt) > repairTime/2 {
+			break
+		}
+		c.head, c.bursts = head, append(c.bursts, part)
+	}
+	if len(c.head) >= leastBurstBytes {
+		if begun := b.begin(r, c.head, purpose); begun != nil {
+			c.head, c.bursts = nil, append(c.bursts, begun)
+		}
+	}
+	if slices.Reverse(c.bursts); len(c.bursts) > 0 {
+		r.entries, r.clean = r.entries+1, r.clean+1
+	}
+	return c
+}
+
+// begin returns nil if the bytes are to go by TCP.
+func (b *bursts) begin(r *receiver, contents []byte, purpose time.Duration) *burst {
+	if r.listens() && r.mbit > 0 {
+		if begun := b.newBurst(r, contents, r.mbit, purpose); b.send(begun) {
+			r.kept = appendLast(maxParcels, r.kept, begun)
 			return begun
 		}
 	}
@@ -143,13 +199,13 @@ func (b *bursts) awaitSent(queued *burst) {
 	}
 }
 
-// claim returns the burst that was sent ahead with an entry, or else begins one.
-func (b *bursts) claim(id raft.ServerID, entry []byte) *burst {
+// claim returns how an entry was sent ahead, or else sends it. That has no bursts if it is to go by TCP.
+func (b *bursts) claim(id raft.ServerID, entry []byte) consignment {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	r := b.receivers[string(id)]
 	if len(entry) == 0 || r == nil {
-		return nil
+		return consignment{}
 	}
 	for i, ahead := range r.ahead {
 		if &ahead.entry[0] == &entry[0] {
@@ -157,24 +213,28 @@ func (b *bursts) claim(id raft.ServerID, entry []byte) *burst {
 			return ahead
 		}
 	}
-	return b.begin(r, entry, forCatchUp)
+	return b.consign(r, entry, nil, forCatchUp)
 }
 
-// abridge returns a message in which the entries that have left as parcels are only named, or m itself if none has.
+// abridge returns a message in which what has left as parcels is only named, or m itself if nothing has.
 func (b *bursts) abridge(id raft.ServerID, m *raft.AppendEntriesRequest) *raft.AppendEntriesRequest {
 	short := m
 	for i, entry := range m.Entries {
 		claimed := b.claim(id, entry.Data)
-		if claimed == nil {
+		if len(claimed.bursts) == 0 {
 			continue
 		}
-		b.awaitSent(claimed)
-		b.group.metrics.step("send", string(id), claimed.madeAt)
+		began, named := time.Now(), []byte(nil)
+		for _, part := range claimed.bursts {
+			b.awaitSent(part)
+			named = append(named, part.id[:]...)
+		}
+		b.group.metrics.step("send", string(id), began)
 		if short == m {
 			short = new(*m)
 			short.Entries = slices.Clone(m.Entries)
 		}
-		short.Entries[i] = &raft.Log{Index: entry.Index, Term: entry.Term, Type: entry.Type, Extensions: claimed.id[:]}
+		short.Entries[i] = &raft.Log{Index: entry.Index, Term: entry.Term, Type: entry.Type, Data: claimed.head, Extensions: named}
 	}
 	return short
 }
@@ -187,7 +247,7 @@ func (b *bursts) answered(id raft.ServerID, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if r := b.receivers[string(id)]; r != nil {
-		r.ahead = nil
+		r.foreseen, r.ahead = nil, nil
 		r.failed(time.Now())
 		b.group.cfg.Log.Debug("a member lacks a parcel", "address", r.at)
 	}

@@ -14,8 +14,9 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// maxParcels may wait for the messages that name them. A member that catches up is sent as many as the log keeps.
-const maxParcels = keptEntries
+// So many parcels, of so many bytes, may wait for the messages that name them. A member
+// that catches up is sent as many entries as the log keeps, and a full block has about four parcels.
+const maxParcels, maxParcelBytes = 4 * keptEntries, keptEntries * maxEntryBytes / 2
 
 var errParcelLost = errors.New("too few of an entry's datagrams have come")
 
@@ -67,11 +68,23 @@ func (in *inbox) add(a arrival, mayBegin bool) {
 		return
 	} else if s == nil {
 		s = newAssembly(a)
-		in.parcels = appendLast(maxParcels, in.parcels, s)
+		in.keep(s)
 	}
 	if s.add(a) {
 		close(in.completed)
 		in.completed = make(chan struct{})
+	}
+}
+
+// keep gives up the oldest parcels, if there is no room for a new one.
+func (in *inbox) keep(s *assembly) {
+	in.parcels = appendLast(maxParcels, in.parcels, s)
+	held := 0
+	for i, s := range slices.Backward(in.parcels) {
+		if held += len(s.bytes); held > maxParcelBytes {
+			in.parcels = slices.Delete(in.parcels, 0, i+1)
+			return
+		}
 	}
 }
 
@@ -84,37 +97,57 @@ func (in *inbox) find(id []byte) *assembly {
 	return nil
 }
 
-// restore puts back the entries that a message only names.
-func (in *inbox) restore(m *raft.AppendEntriesRequest) (err error) {
+// restore puts back what a message only names. Any message has the parcels repaired that later ones will name.
+func (in *inbox) restore(m *raft.AppendEntriesRequest) error {
+	in.requestRepairs(string(m.ID))
 	for _, entry := range m.Entries {
-		if len(entry.Extensions) > 0 && err == nil {
+		var ids []parcelID
+		for named := range slices.Chunk(entry.Extensions, len(parcelID{})) {
 			var id parcelID
-			copy(id[:], entry.Extensions)
-			entry.Data, err = in.take(string(m.ID), id)
-			entry.Extensions = nil
+			copy(id[:], named)
+			ids = append(ids, id)
 		}
+		if len(ids) == 0 {
+			continue
+		}
+		parts, err := in.take(string(m.ID), ids...)
+		if err != nil {
+			return err
+		} else if len(parts) > 1 || len(entry.Data) > 0 {
+			parts[0] = slices.Concat(append([][]byte{entry.Data}, parts...)...)
+		}
+		entry.Data, entry.Extensions = parts[0], nil
 	}
-	return err
+	return nil
 }
 
-// take waits for a member's parcel, and has it repaired. It gives up after so long with no progress.
-func (in *inbox) take(from string, id parcelID) ([]byte, error) {
-	askAt := time.Now().Add(reorderWindow) // if none of it comes
+// take waits for a member's parcels, and has them repaired. It gives up after so long with no progress.
+func (in *inbox) take(from string, ids ...parcelID) ([][]byte, error) {
+	parts := make([][]byte, len(ids))
+	askAt := time.Now().Add(reorderWindow) // for those of which nothing comes
 	for progress := time.Now(); time.Since(progress) < in.patience; {
+		var absent []parcelID
 		in.mu.Lock()
-		s, completed := in.find(id[:]), in.completed
-		if s != nil && s.isWhole() && s.bytes != nil {
-			entry := s.bytes[:s.length]
-			s.bytes = nil // the rest stays, to recognize late pieces
-			in.mu.Unlock()
-			return entry, nil
+		for i, id := range ids {
+			switch s := in.find(id[:]); {
+			case parts[i] != nil:
+			case s == nil:
+				absent = append(absent, id)
+			case s.isWhole() && s.bytes != nil:
+				parts[i], s.bytes = s.bytes[:s.length], nil // the rest stays, to recognize late pieces
+			case s.heardAt.After(progress):
+				progress = s.heardAt
+			}
 		}
-		if s != nil && s.heardAt.After(progress) {
-			progress = s.heardAt
-		}
+		completed := in.completed
 		in.mu.Unlock()
-		if s == nil && time.Now().After(askAt) {
-			askAt = time.Now().Add(in.bursts.requestRepair(from, id, new(big.Int)))
+		if !slices.ContainsFunc(parts, func(part []byte) bool { return part == nil }) {
+			return parts, nil
+		}
+		if time.Now().After(askAt) {
+			for _, id := range absent {
+				askAt = time.Now().Add(in.bursts.requestRepair(from, id, new(big.Int)))
+			}
 		}
 		select {
 		case <-completed:

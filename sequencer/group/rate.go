@@ -13,7 +13,7 @@ const (
 	leastMbit, mostMbit = 250, 2000
 	// maxQueueing is the longest queue that a probe may leave on its path, where heartbeats wait too.
 	maxQueueing = 20 * time.Millisecond
-	// After more than cleanBursts, a repair shows an outage of the path, and not a rate that is too high.
+	// After more than cleanBursts entries, a repair shows an outage of the path, and not a rate that is too high.
 	cleanBursts = 4
 	// longestBackoff is how seldom a path is probed that will take no more.
 	longestBackoff = time.Minute
@@ -29,7 +29,7 @@ var rateSteps = []int{leastMbit, 350, 500, 700, 1000, 1400, mostMbit}
 // So no block is put at risk to find the limit, and a standby knows its rates before it leads.
 type rate struct {
 	mbit     int // zero while blocks are to go in Raft's messages
-	clean    int // bursts since the last repair
+	clean    int // entries since the last repair
 	failedAt time.Time
 	backoff  time.Duration // from then until the next probe
 }

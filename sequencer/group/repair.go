@@ -76,11 +76,12 @@ func (b *bursts) takeRequest(request []byte) {
 		if k.repairs == maxRepairs || k.sentAt.IsZero() || time.Since(k.sentAt) < r.distance/callRoundTrips*3/4 {
 			return
 		}
-		if k.repairs++; k.repairs == 1 && k.mbit == r.mbit && showsLoss(held) {
+		if k.repairs++; k.repairs == 1 && k.mbit == r.mbit && k.ofEntry != r.lostEntry && showsLoss(held) {
+			r.lostEntry = k.ofEntry
 			r.lost(time.Now())
 		}
 		if held.Sign() == 0 { // as after a cut, which has then taken the later ones too
-			r.ahead = nil
+			r.foreseen, r.ahead = nil, nil
 		}
 		if b.add(&sending{burst: k, mbit: leastMbit, needs: func(piece int) bool { return held.Bit(piece) == 0 }, done: func() { b.noteSent(k) }}) {
 			k.sentAt = time.Time{} // or else it asks again

@@ -5,8 +5,8 @@ import (
 	"crypto/rand"
 )
 
-// idsPerKey bounds the memory of an inboxKey, to about 1 MB. The fastest chain reaches it in under two hours.
-const idsPerKey = 1 << 16
+// idsPerKey bounds the memory of an inboxKey, to about 5 MB. The fastest chain reaches it in under two hours.
+const idsPerKey = 1 << 18
 
 // inboxKey seals the datagrams to one member, and is told only to members. It remembers the ID of each parcel and request
 // that has come under it, so that none can be replayed. When it is replaced, blocks go by TCP until their sender has heard of the next.

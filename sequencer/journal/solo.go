@@ -38,6 +38,9 @@ func (s *Solo) Append(e Entry) <-chan error {
 	return outcome
 }
 
+// Foresee implements Log.
+func (s *Solo) Foresee([]byte) {}
+
 // Vouch sets what Current reports. No election keeps a second signer from running, so only
 // the network can show that this journal is current, and only for the moment.
 func (s *Solo) Vouch(current bool) { s.current.Store(current) }
