@@ -12,7 +12,7 @@ import (
 const farReach = 50 * time.Millisecond
 
 // learner lets a standby of three commit an entry as soon as it has saved it, half a round trip before a far leader can.
-// Raft sends only what the leader has saved, so an entry of the leader's own term is then on a majority.
+// Once the leader has saved it too, an entry of the leader's own term is on a majority. A message says so by lacking unsavedWord.
 //
 // But the leader may have come back on an old disk while its message was on its way. It would have learnt nothing of the entry
 // from this member, and could elect the third. A member that starts calls every other before it votes. So after the save, the
@@ -59,13 +59,18 @@ func (l *learner) remembers(id string, term uint64) bool {
 }
 
 // deliverEntries gives Raft a leader's message, and then tells it of the commit if this member's save has completed one.
-func (t *transport) deliverEntries(rpc raft.RPC, m *raft.AppendEntriesRequest) error {
-	g, last := t.group, m.Entries[len(m.Entries)-1]
+func (t *transport) deliverEntries(rpc raft.RPC, m *raft.AppendEntriesRequest, last logPosition) error {
+	g := t.group
 	reply, err := tellRaft[raft.AppendEntriesResponse](t, m, nil)
 	if err != nil {
 		return err
 	}
-	rpc.Respond(reply, nil)
+	if reply.Success {
+		*knowsWordsIn(reply) = true
+	}
+	if rpc.Respond(reply, nil); string(*wordOf(m)) == unsavedWord {
+		return nil
+	}
 	members := g.ownRoster()
 	isPair := len(members) == 3 && len(members.voters()) == 3 && members.index(g.self.String()) >= 0 && members.index(string(m.Addr)) >= 0
 	if reply.Success && last.Term == m.Term && isPair && g.learner.remembers(string(m.ID), m.Term) {
