@@ -56,6 +56,18 @@ func (s Sequencer) nowMs() uint64 {
 // Seal signs a draft and its segments, unless it breaks a rule of the chain. It
 // cannot know whether the state root is right.
 func (s Sequencer) Seal(d Draft) (*Sealed, error) {
+	sealed, err := s.SealHeader(d)
+	if err == nil && d.Encrypted && !d.Uncoded {
+		sealed.Segments, err = s.Segments(sealed.Block)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return sealed, nil
+}
+
+// SealHeader is Seal, but leaves the segments of an Encrypted draft to Segments. The block can be saved meanwhile.
+func (s Sequencer) SealHeader(d Draft) (*Sealed, error) {
 	fields := d.Fields()
 	var segments []*segment.Segment
 	switch {
@@ -80,9 +92,6 @@ func (s Sequencer) Seal(d Draft) (*Sealed, error) {
 		fields.TimeMs = uint64(d.Time.UnixMilli())
 	}
 	block, err := d.Sign(fields, s.Key)
-	if err == nil && d.Encrypted && !d.Uncoded {
-		segments, err = s.Segments(block)
-	}
 	if err != nil {
 		return nil, err
 	}
