@@ -8,8 +8,9 @@ import (
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
-// commitsLateEntry stops all members but a standby, which then gets a message that the leader had sent. It reports whether that commits the entry.
-func commitsLateEntry(t *testing.T, size int, meanwhile func(c *cluster, leader, standby *machine)) bool {
+// commitsLateEntry stops all members but a standby, which then gets the messages that the leader had sent, one for
+// each word. The first has an entry. It reports whether they commit that.
+func commitsLateEntry(t *testing.T, size int, words []string, meanwhile func(c *cluster, leader, standby *machine)) bool {
 	c := runningCluster(t, size)
 	var leader, standby *machine
 	var term uint64
@@ -35,15 +36,20 @@ func commitsLateEntry(t *testing.T, size int, meanwhile func(c *cluster, leader,
 	meanwhile(c, leader, standby)
 	g := standby.group()
 	last, e, answered := g.store.last(), c.nextEntry(g), make(chan raft.RPCResponse, 1)
-	if err := g.transport.admit(raft.RPC{RespChan: answered, Command: &raft.AppendEntriesRequest{
+	m := raft.AppendEntriesRequest{
 		RPCHeader: raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte(leader.ID()), Addr: []byte(leader.String())},
 		Term:      term, PrevLogEntry: last.Index, PrevLogTerm: last.Term, LeaderCommitIndex: last.Index,
 		Entries: []*raft.Log{{Index: last.Index + 1, Term: term, Data: e.Encode()}},
-	}}); err != nil {
-		t.Fatal(err)
 	}
-	if reply := <-answered; reply.Error != nil || !reply.Response.(*raft.AppendEntriesResponse).Success {
-		t.Fatalf("the standby has answered %+v", reply)
+	for _, word := range words {
+		*wordOf(&m) = []byte(word)
+		if err := g.transport.admit(raft.RPC{RespChan: answered, Command: new(m)}); err != nil {
+			t.Fatal(err)
+		}
+		if reply := <-answered; reply.Error != nil || !reply.Response.(*raft.AppendEntriesResponse).Success {
+			t.Fatalf("the standby has answered %+v", reply)
+		}
+		m.PrevLogEntry, m.Entries = last.Index+1, nil
 	}
 	if g.raft.CommitIndex() <= last.Index {
 		return false
@@ -56,8 +62,19 @@ func TestAStandbyCommitsWhatItHasSavedOnlyIfItAndItsLeaderAreAMajority(t *testin
 	testmark.Slow(t)
 	for size, want := range map[int]bool{3: true, 5: false} {
 		t.Run("", func(t *testing.T) {
-			if got := commitsLateEntry(t, size, func(*cluster, *machine, *machine) {}); got != want {
+			if got := commitsLateEntry(t, size, []string{""}, func(*cluster, *machine, *machine) {}); got != want {
 				t.Errorf("a standby of %d has committed: %t", size, got)
+			}
+		})
+	}
+}
+
+func TestAStandbyCommitsAnUnsavedEntryOnlyOnceItsLeaderHasSavedIt(t *testing.T) {
+	testmark.Slow(t)
+	for last, want := range map[string]bool{"": false, savedWord: true} {
+		t.Run(last, func(t *testing.T) {
+			if got := commitsLateEntry(t, 3, []string{unsavedWord, last}, func(*cluster, *machine, *machine) {}); got != want {
+				t.Errorf("it has committed: %t", got)
 			}
 		})
 	}
@@ -65,7 +82,7 @@ func TestAStandbyCommitsWhatItHasSavedOnlyIfItAndItsLeaderAreAMajority(t *testin
 
 func TestAStandbyDoesNotCommitWhatItsLeaderMayHaveForgotten(t *testing.T) {
 	testmark.Slow(t)
-	if commitsLateEntry(t, 3, func(c *cluster, leader, standby *machine) {
+	if commitsLateEntry(t, 3, []string{""}, func(c *cluster, leader, standby *machine) {
 		c.start(leader)
 		c.eventually("the leader has the standby's report", func() bool {
 			_, heard := leader.group().surveyor.heard.Load().from(standby.Member)
