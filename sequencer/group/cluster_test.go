@@ -74,7 +74,7 @@ func (c *cluster) newMachine() *machine {
 	public, key, _ := ed25519.GenerateKey(nil)
 	m := &machine{Member: Member{public, c.address(len(c.machines) + 1)}}
 	log := slog.New(slog.NewTextHandler(c.Output(), nil)).With("at", m.Address)
-	m.cfg = Config{Genesis: network.Genesis, farReach: 1, Dir: "member", Key: key, Timeout: c.timeout, Log: log, FS: vfs.NewCrashableMem()}
+	m.cfg = Config{Genesis: network.Genesis, Dir: "member", Key: key, Timeout: c.timeout, Log: log, FS: vfs.NewCrashableMem()}
 	m.cfg.wrap = func(to Member, conn net.Conn) net.Conn { return cuttable{conn, c, m.Address, to.Address} }
 	c.machines = append(c.machines, m)
 	c.Cleanup(func() { c.kill(m) })

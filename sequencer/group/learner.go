@@ -7,19 +7,14 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// farReach is that of a leader whose headers would come after their segments. Under a nearer one, a standby's node
-// that had each block before its chunks added to the lag of the others.
-const farReach = 50 * time.Millisecond
-
-// learner lets a standby of three commit an entry as soon as it has saved it, half a round trip before a far leader can.
+// learner lets a standby of three commit an entry as soon as it has saved it, half a round trip before its leader can.
+// So a block is released by whichever member is first, and waits for no starved one.
 // Once the leader has saved it too, an entry of the leader's own term is on a majority. A message says so by lacking unsavedWord.
 //
 // But the leader may have come back on an old disk while its message was on its way. It would have learnt nothing of the entry
 // from this member, and could elect the third. A member that starts calls every other before it votes. So after the save, the
 // leader must be known to have led that term since its last such call. Any later one hears of the entry. See journal/standbys-release.md.
 type learner struct {
-	leastReach time.Duration
-
 	mu      sync.Mutex
 	members map[string]lastRun // by ID
 }
@@ -47,7 +42,7 @@ func (l *learner) noteStarting(caller Member) {
 
 func (l *learner) noteReport(of Member, theirs report, askedAt time.Time) {
 	l.edit(of.ID(), func(run *lastRun) {
-		if theirs.Leads && theirs.Reach >= l.leastReach && askedAt.After(run.askedAt) {
+		if theirs.Leads && theirs.Reach > 0 && askedAt.After(run.askedAt) { // 28fb20fa tells no reach
 			run.askedAt, run.term = askedAt, theirs.Term
 		}
 	})
