@@ -65,8 +65,8 @@ func (q *Requeue) vet(raws [][]byte) (fit []transaction) {
 		var t transaction
 		if known := q.kept.withHash(crypto.Keccak256Hash(raw)); known != nil {
 			t = known.transaction
-		} else if unknown, err := decodeTransaction(raw); err == nil && !q.kept.rulesOut(unknown) {
-			t = unknown // it was sent to the client's own port, or is about to be kept
+		} else if unknown, err := decodeTransaction(raw); err == nil && q.mayTakeUnkept(unknown) {
+			t = unknown
 		} else {
 			q.kept.suspectPool()
 			barred[unknown.sender] = true
@@ -77,6 +77,15 @@ func (q *Requeue) vet(raws [][]byte) (fit []transaction) {
 		}
 	}
 	return fit
+}
+
+// mayTakeUnkept is true of one that is about to be kept, or has just been. Without a log, so it is of one that was sent to the client's own port.
+func (q *Requeue) mayTakeUnkept(t transaction) bool {
+	if q.log == nil {
+		return !q.kept.rulesOut(t)
+	}
+	_, isEntering := q.pool.entering.Load(t.Hash())
+	return isEntering || q.kept.withHash(t.Hash()) != nil
 }
 
 // leftOut gives kept transactions that could follow the proposed ones, and that their senders can pay for.

@@ -273,19 +273,6 @@ func TestThePoolOfAClientInThisProcessIsEmptiedOnlyWithinBuild(t *testing.T) {
 	}
 }
 
-func TestAWaitingTransactionThatWasGivenUpStaysOutAfterARestartThoughThePoolHasItBack(t *testing.T) {
-	testmark.KnownBug(t, "B5112")
-	r := newKeptRig(t)
-	r.accept(0, 1)
-	later := r.kept.raws()[1:]
-	r.pool.refusal = errors.New(lacksFunds)
-	r.wantOffered(overdueAfter, 0, 1)
-	restarted, err := OpenRequeue(r.cfg)
-	if check(t, err); len(restarted.vet(later)) != 0 {
-		t.Error("a block may take it")
-	}
-}
-
 func TestAFullPoolIsNoVerdictOnATransaction(t *testing.T) {
 	r := newKeptRig(t)
 	for _, words := range append(poolIsFull, outbid) {

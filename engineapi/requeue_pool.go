@@ -2,9 +2,11 @@ package engineapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/big"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -34,19 +36,27 @@ type poolState struct {
 	emptiedAt atomic.Pointer[time.Time]
 	adopted   atomic.Bool // what the pool had at the start
 	isBare    atomic.Bool // it has been emptied, and lacks what no block can take yet
+	entering  sync.Map    // the hashes of those that it is being given for the first time
+	logFails  atomic.Bool
 	tending   sync.Mutex
 	tendAt    time.Time
 }
 
 // putInPool stamps and keeps those that the client takes, in the order in which it did.
 func (q *Requeue) putInPool(calls []poolCall) ([]error, error) {
+	for _, call := range calls {
+		q.pool.entering.Store(call.entry.Hash(), nil)
+	}
+	defer q.pool.entering.Clear() // since only one batch is under way
 	verdicts, err := q.offer(calls)
+	var taken []*keptEntry
 	for i, call := range calls {
 		if err == nil && verdicts[i] == nil {
 			call.entry.stamp, call.entry.since = q.kept.nextStamp(call.Term), time.Now()
-			q.kept.add(call.entry, accepted)
+			taken = append(taken, call.entry)
 		}
 	}
+	_ = q.keep(accepted, taken...) // which fails only for a drop
 	return verdicts, err
 }
 
@@ -121,7 +131,7 @@ func (q *Requeue) adoptPoolOnce(ctx context.Context) error {
 // keepFound keeps a transaction of which it is not known when it was accepted.
 func (q *Requeue) keepFound(raw []byte) {
 	if t, err := q.decodeUnlessKept(raw); err == nil {
-		q.kept.add(&keptEntry{transaction: t, since: time.Now()}, found)
+		_ = q.keep(found, &keptEntry{transaction: t, since: time.Now()}) // which fails only for a drop
 	}
 }
 
@@ -177,6 +187,7 @@ func (q *Requeue) tend(ctx context.Context, at look) error {
 	if err := q.adoptPoolOnce(ctx); err != nil {
 		return err
 	}
+	defer q.compactLog()
 	overdue := at.now.Add(-overdueAfter)
 	nonces, err := q.client.noncesOf(ctx, q.kept.expire(at.now, overdue))
 	if err != nil || !q.isOnChain() || q.reorgs.Load() != at.reorgs {
@@ -191,7 +202,7 @@ func (q *Requeue) tend(ctx context.Context, at look) error {
 	} else if err := q.offerOverdue(ctx, at, nonces); err != nil {
 		return err
 	}
-	if q.cfg.Group == nil && q.pool.isBare.Swap(false) { // a lone signer has no other copy that outlasts its restart
+	if q.cfg.Group == nil && q.log == nil && q.pool.isBare.Swap(false) { // since it has no other copy that outlasts its restart
 		raws, verdict := q.kept.raws(), func() error { return nil }
 		for _, raw := range raws[:min(len(raws), poolSlots)] {
 			verdict = q.toPoolAgain.add(ctx, poolCall{Transaction: raw})
@@ -199,6 +210,13 @@ func (q *Requeue) tend(ctx context.Context, at look) error {
 		_ = verdict() // of the last, so that looks do not pile up; the pool may refuse any
 	}
 	return q.markDone(ctx, at)
+}
+
+func (q *Requeue) compactLog() {
+	err := q.log.compact(q.kept)
+	if hadFailed := q.pool.logFails.Swap(err != nil); err != nil && !hadFailed && !errors.Is(err, os.ErrClosed) {
+		q.cfg.Log.Warn("cannot save the transactions that wait, so a restart would lose them", "error", err)
+	}
 }
 
 func (q *Requeue) offerOverdue(ctx context.Context, at look, nonces map[common.Address]uint64) error {
@@ -252,7 +270,7 @@ func (q *Requeue) dropUnpaid(ctx context.Context, at look, doubted []transaction
 	if err := q.dropKept(dropStamp, doubted); err != nil || len(doubted) == 0 {
 		return err
 	}
-	if q.pool.emptiedAt.Store(nil); q.pool.isRemote { // at once, since after a restart the pool may be all that is left
+	if q.pool.emptiedAt.Store(nil); q.pool.isRemote { // at once, since its sender will send another with that nonce
 		if err := q.emptyPool(ctx); err != nil {
 			return err
 		}
@@ -272,10 +290,7 @@ func (q *Requeue) dropKept(at stamp, some []transaction) error {
 	if err := q.copyToMajority(at.Term, drops...); err != nil {
 		return err
 	}
-	for _, drop := range drops {
-		q.kept.add(drop, copiedIn)
-	}
-	return nil
+	return q.keep(copiedIn, drops...)
 }
 
 func sendersOf(some []transaction) []common.Address {

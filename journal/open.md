@@ -11,7 +11,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 
 | | What is left, and how to avoid it | State | Promise |
 |---|---|---|---|
-| [B5112](bugs/B5112-geth-offers-what-was-given-up.md) | If a signer's geth lacks the guide's `--txpool.nolocals`, a transaction that was given up while it waited can be executed later. Give it that flag. | open | P107 |
 | [B5600](bugs/B5600-a-thin-link-passed-for-withholding.md) | Without UDP, on a downlink of about 64 kbit/s or less, a node that fetches large blocks of a heavier chain now and then answers from its old head meanwhile. So it does on any link where one block needs over three minutes. | partly open | 3: P25 |
 
 **These stop the chain or finality.**

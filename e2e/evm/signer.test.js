@@ -300,7 +300,7 @@ describe('a lone signer', () => {
 
   it('goes over to the settled branch after that, though it is shorter, and builds on it with what the other had', async () => {
     const raw = await sign()
-    await call(net.processes.geth1.rpc, 'eth_sendRawTransaction', raw)
+    await until(() => callWith(net.processes.node0.rpc, 'tessel_sendTransaction', { transaction: raw }))
     await until(() => call(net.processes.geth1.rpc, 'eth_getTransactionReceipt', keccak256(raw)))
     const building = net.processes.signer1.command
     await net.kill('signer1', 'SIGTERM')

@@ -1,22 +1,35 @@
-# B5112. Without `--txpool.nolocals`, geth can bring back a waiting transaction that the signers have given up
+# B5112. Without `--txpool.nolocals`, geth brought back a waiting transaction that the signers had given up
 
-**Open.** If a signer's geth lacks the guide's `--txpool.nolocals`, a transaction that was given up while it waited can be executed later. Give it that flag.
-
-Kind: data. Promise: P107.
+**Fixed.** `tessel-signer` builds blocks only of what the signers keep, and saves that itself.
 
 ## How it showed
 
-It is what remains of K15 and `v-evm/04`, which a model, as a tester, found. It has been shown only in the test below. What a reorg has dropped [stays out](B5102-dropped-transactions-came-back.md) with or without the flag.
+It is what remained of K15 and `v-evm/04`, which a model, as a tester, found. A model, as a developer, then showed it on real processes. A lone signer dropped a payment that could not be paid for, and was restarted. The sender paid again, geth offered the old payment, and the payee had 0.2 ether for 0.1.
 
 ## Cause
 
-Without the flag geth offers its pool each transaction again every minute, until the nonce is spent. The signers remember a drop for lack of funds only in memory, for 3 hours, and an expiry not at all. They let a block have a transaction that they know nothing of, since a lone signer that restarts has only its pool.
+Without the flag geth offers its pool each transaction again every minute, until the nonce is spent. The signers remembered such a drop only in memory, for 3 hours, and an expiry not at all.
+They let a block have a transaction that they knew nothing of, since after a restart the pool was their only record.
 
-## What was tried
+## Fix
 
-No call shows whether geth has the flag, and only a funded account could provoke the difference. Saving these drops as a reorg's are would let any sender grow the file for good, by thousands of hashes for each transaction that it pays for.
-A fix would have a lone signer save what it keeps. Blocks could then be limited to kept transactions, and no pool would be adopted.
+The pool is now only a cache. Each signer appends what it keeps and drops to `kept-1-*` in its directory, and reads that at a start. It syncs a drop before it confirms that, and does not wait for the disk otherwise.
+A directory that an earlier release has used adopts the pool once. If an old transaction in the pool blocks a new one's nonce, the sender gets `-32001` and the pool is emptied.
 
-## Test
+| Considered | Why not |
+|---|---|
+| Save every drop for good, as a reorg's are | Any sender could grow the file by thousands of hashes for each transaction that it pays for |
+| Find geth's tracker in `debug_stacks`, and refuse to sign | It rests on a goroutine's name, and would stop a chain for a flag |
+| Pebble's record log | Its reader takes damage in the middle for a torn end, and so would lose later drops in silence |
 
-`TestAWaitingTransactionThatWasGivenUpStaysOutAfterARestartThoughThePoolHasItBack` in `engineapi` is expected to fail.
+## Tests
+
+`TestAWaitingTransactionThatWasGivenUpStaysOutThoughThePoolHasItBack` has a drop and an expiry, and fails if the pool is trusted. The other tests in `engineapi/requeue_log_test.go` have restarts, the upgrade, damage, a failing disk and the file's size.
+The case above passes on real processes.
+
+## Cost
+
+A transaction that is sent to the port of a signer's own geth no longer reaches a block. No guide sent any there, but one test in `e2e/evm` did, and now sends it through a node.
+Each batch of transactions takes one more write at each signer. A damaged file gives up its waiting transactions, which a member then gets from the others. A file that is cut short or put back can revive what was dropped in the last 3 hours, at a lone signer.
+
+A program that uses `engineapi.Requeue` itself still takes what reaches its pool by other ways, as the example's own port needs. Its client must have the flag.

@@ -881,7 +881,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5109](B5109-slow-callers-held-the-inbox.md) | Sixteen slow callers held up all large transactions, and an inbox took any number of connections | fixed |
 | [B5110](B5110-errors-and-bodies-were-misread.md) | A rate limit made signers unwind too far, and the watcher passed bodies that geth refuses | fixed |
 | [B5111](B5111-a-power-cut-mixed-two-branches-in-geth.md) | A power cut soon after an unwind broke every geth | fixed |
-| [B5112](B5112-geth-offers-what-was-given-up.md) | Without `--txpool.nolocals`, geth can bring back a waiting transaction that the signers have given up | open |
+| [B5112](B5112-geth-offers-what-was-given-up.md) | Without `--txpool.nolocals`, geth brought back a waiting transaction that the signers had given up | fixed |
 | [B5200](B5200-overloaded-publisher-delivers-nothing.md) | A publisher that was too thin for its chunks delivered no block at all | fixed |
 | [B5201](B5201-upkeep-fills-a-very-thin-publisher.md) | Upkeep fills the uplink of a very thin publisher of many blocks | open |
 | [B5202](B5202-slow-return-after-an-overload.md) | Nodes are slow to return to the tip after their publisher was overloaded | open |
