@@ -14,7 +14,14 @@ import (
 // After api.ErrNotLive nobody has taken it, so it can be sent again. api.ErrRejected has the sequencer's reason.
 // After api.ErrOutcomeUnknown, or no answer, it may have been accepted.
 func (c *Client) SendTransaction(ctx context.Context, transaction []byte) error {
-	err := c.Call(ctx, "tessel_sendTransaction", api.Transaction{Transaction: transaction}, nil)
+	var result any
+	err := c.Call(ctx, "tessel_sendTransaction", api.Transaction{Transaction: transaction}, &result)
+	// A sequencer's own server may be called too, and is read as a node reads it.
+	if hash, _ := result.(string); err == nil && result == false {
+		return api.ErrRejected
+	} else if err == nil && result != true && !strings.HasPrefix(hash, "0x") {
+		return api.ErrOutcomeUnknown.With("the server's result is no verdict")
+	}
 	// No node has a positive code. That is a proxy's error page, which may come after the call was passed on.
 	if e, ok := errors.AsType[*api.Error](err); ok && (e.Code > 0 || e.Code == api.ErrInternal.Code) {
 		return api.ErrOutcomeUnknown.With("%s", e.Message)

@@ -33,3 +33,15 @@ func TestAProxysErrorPageLeavesATransactionsFateUnknown(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestOnlyTrueOrAHashSaysThatATransactionWasAccepted(t *testing.T) {
+	for result, want := range map[string]error{`true`: nil, `"0x12"`: nil, `false`: api.ErrRejected, `"full"`: api.ErrOutcomeUnknown, `{}`: api.ErrOutcomeUnknown} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = w.Write([]byte(`{"jsonrpc":"2.0","id":1,"result":` + result + `}`))
+		}))
+		if err := client.New(server.URL).SendTransaction(t.Context(), []byte("tx")); !errors.Is(err, want) {
+			t.Errorf("%s gave %v", result, err)
+		}
+		server.Close()
+	}
+}

@@ -114,6 +114,7 @@ func (b *builder) validate(ctx context.Context, items body) error {
 	}
 	if err == nil {
 		b.checked = next.ref
+		b.requeue.signing.Store(&next.hash)
 	}
 	return err
 }

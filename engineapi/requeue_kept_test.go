@@ -3,6 +3,7 @@ package engineapi
 import (
 	"crypto/ecdsa"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"math/big"
@@ -30,13 +31,19 @@ type forgetfulPool struct {
 	refusal error
 	offered []uint64 // nonces
 	emptied int
+
+	nextBalance int64 // in a block that is not its head yet
+	lag         int   // for so many offers it says that funds are lacking
 }
 
 func (p *forgetfulPool) GetTransactionCount(common.Address, string) hexutil.Uint64 {
 	return hexutil.Uint64(p.next)
 }
 
-func (p *forgetfulPool) GetBalance(common.Address, string) *hexutil.Big {
+func (p *forgetfulPool) GetBalance(_ common.Address, block string) *hexutil.Big {
+	if block != "latest" {
+		return (*hexutil.Big)(big.NewInt(p.nextBalance))
+	}
 	return (*hexutil.Big)(big.NewInt(p.balance))
 }
 
@@ -49,6 +56,9 @@ func (p *forgetfulPool) GetHeaderByNumber(string) any {
 func (p *forgetfulPool) SendRawTransaction(raw hexutil.Bytes) (common.Hash, error) {
 	t, _ := decodeTransaction(raw)
 	p.offered = append(p.offered, t.nonce)
+	if p.lag--; p.lag >= 0 {
+		return t.Hash(), errors.New(lacksFunds)
+	}
 	return t.Hash(), p.refusal
 }
 
@@ -270,6 +280,30 @@ func TestThePoolOfAClientInThisProcessIsEmptiedOnlyWithinBuild(t *testing.T) {
 	r.wantOffered(overdueAfter, 0)
 	if r.wantOffered(overdueAfter); r.pool.emptied != 0 {
 		t.Error("it was emptied in the background, which can hang the caller's TxPool.Sync")
+	}
+}
+
+func TestAPoolThatHasYetToSeeASendersMoneyRejectsNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		pool forgetfulPool
+		want error
+	}{
+		"the head has it":                     {forgetfulPool{lag: 2, balance: 10}, nil},
+		"the block that is being signed does": {forgetfulPool{lag: 2, nextBalance: 10}, nil},
+		"it never catches up":                 {forgetfulPool{lag: math.MaxInt, balance: 10}, errPoolLags},
+		"there is none":                       {forgetfulPool{lag: 1, balance: 9, nextBalance: 9}, errLacksFunds},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testmark.OnFakeClock(t, func(t *testing.T) {
+				r := newKeptRig(t)
+				defer r.cfg.Client.Close()
+				r.pool = c.pool
+				r.signing.Store(&common.Hash{1})
+				if err := r.send(0, 10, 0); fmt.Sprint(err) != fmt.Sprint(c.want) {
+					t.Error("it got", err)
+				}
+			})
+		})
 	}
 }
 

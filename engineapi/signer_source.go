@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -35,6 +36,23 @@ type copied struct {
 	idleSince  time.Time
 }
 
+// pulse tells a source that follows its sequencer from one that is stuck, perhaps on a longer branch that the sequencer has left.
+type pulse struct {
+	mu       sync.Mutex
+	tip      chain.Ref // the group's
+	latest   *uint64   // the number of the source's head
+	hasMoved bool      // since the tip last did
+}
+
+// note takes the source's head, as it was just after the group's tip was read. Calls that overlap can only make it see a move twice.
+func (p *pulse) note(tip chain.Ref, latest uint64) (hasMoved bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.hasMoved = (p.hasMoved && tip == p.tip) || (p.latest != nil && *p.latest != latest)
+	p.tip, p.latest = tip, &latest
+	return p.hasMoved
+}
+
 // withSource adds a failure of the source to what keeps a member from building, since a standby's sequencer never calls that.
 type withSource struct {
 	*group.Group
@@ -53,15 +71,11 @@ func (g withSource) ShowObstacle(ofSequencer func() error) {
 func (s *Signer) watchSource(ctx context.Context) {
 	var heights []uint64 // of the group's tip, at each of the last looks
 	for source := (Engine{rpc: s.cfg.Source}); ctx.Err() == nil; sleep(ctx, checkPeriod) {
-		height := s.first.Height
-		if tip := s.member.Journal().State().Base; tip != nil {
-			height = tip.Height
-		}
+		height := s.groupsTip().Height
 		heights = append(heights[max(0, len(heights)-int(sourceLag/checkPeriod)):], height)
 		asking, cancel := context.WithTimeout(ctx, promptTimeout)
-		var latest hexutil.Uint64
-		err := source.call(asking, &latest, "eth_blockNumber")
-		if cancel(); err == nil && len(heights) > int(sourceLag/checkPeriod) && uint64(latest)+readyLag < s.numberAt(slices.Min(heights)) {
+		latest, _, err := s.askSource(asking, source)
+		if cancel(); err == nil && len(heights) > int(sourceLag/checkPeriod) && latest+readyLag < s.numberAt(slices.Min(heights)) {
 			err = fmt.Errorf("its source is at Ethereum block %d, and the group has signed %d", latest, s.numberAt(height))
 		} else if isRefusal(err) { // as by a rate limit, so it is up
 			continue
@@ -70,19 +84,38 @@ func (s *Signer) watchSource(ctx context.Context) {
 	}
 }
 
-// copyStep signs the source's next block, if it has one. It unwinds only for a longer branch or a final block, so a source that is merely behind takes no block back.
+func (s *Signer) groupsTip() chain.Ref {
+	if tip := s.member.Journal().State().Base; tip != nil {
+		return tip.Ref()
+	}
+	return s.first
+}
+
+// askSource gives the number of the source's head, and whether its branch may replace signed blocks. A lone signer has no other source.
+func (s *Signer) askSource(ctx context.Context, source Engine) (latest uint64, mayReplace bool, _ error) {
+	var tip chain.Ref
+	if s.member != nil {
+		tip = s.groupsTip()
+	}
+	if err := source.call(ctx, (*hexutil.Uint64)(&latest), "eth_blockNumber"); err != nil {
+		return 0, false, err
+	}
+	return latest, s.pulse.note(tip, latest) || s.member == nil, nil
+}
+
+// copyStep signs the source's next block, if it has one. It unwinds only for a longer branch that
+// has grown since the last block was signed, or for a final block. So a source that is merely behind, or stuck, takes no block back.
 func (s *Signer) copyStep(ctx context.Context) (time.Duration, error) {
 	source, head := Engine{rpc: s.cfg.Source}, s.sequencer.Head()
 	number := s.numberAt(head.Height + 1)
 	asking, cancel := context.WithTimeout(ctx, promptTimeout)
 	defer cancel()
-	var latest hexutil.Uint64
-	if err := source.call(asking, &latest, "eth_blockNumber"); err != nil {
+	latest, mayReplace, err := s.askSource(asking, source)
+	if err != nil {
 		return 0, err
-	} else if uint64(latest) < number {
+	} else if latest < number {
 		return sourcePeriod, s.awaitSource(ctx, source)
 	}
-	s.copied.idleSince = time.Time{}
 	var encoded hexutil.Bytes
 	if err := source.call(asking, &encoded, "debug_getRawBlock", hexutil.Uint64(number)); err != nil {
 		return 0, err
@@ -100,10 +133,13 @@ func (s *Signer) copyStep(ctx context.Context) (time.Duration, error) {
 	if head.Height > s.first.Height {
 		if parent, err := s.carriedBy(ctx, head.Ref()); err != nil {
 			return 0, err
+		} else if parent.hash != next.parent && !mayReplace {
+			return leadPeriod, s.awaitSource(ctx, source)
 		} else if parent.hash != next.parent {
 			return 0, s.unwindToSource(ctx, source)
 		}
 	}
+	s.copied.idleSince = time.Time{}
 	if err := s.seal(ctx, s.sequencer.Begin(ctx, time.Now()), items); err != nil {
 		return 0, err
 	}

@@ -58,3 +58,22 @@ func TestAKeyInASourcesURLStaysOutOfErrors(t *testing.T) {
 		t.Error("it gave", err)
 	}
 }
+
+func TestOnlyASourceThatHasMovedSinceTheLastBlockWasSignedMayReplaceAny(t *testing.T) {
+	var p pulse
+	for i, step := range []struct {
+		tip, latest uint64
+		may         bool
+	}{
+		{10, 30, false}, // a member that has just started knows nothing of its source
+		{10, 31, true},
+		{10, 31, true},
+		{11, 31, false}, // another member has signed from a source that goes on
+		{11, 31, false},
+		{12, 13, true},
+	} {
+		if may := p.note(chain.Ref{Height: step.tip}, step.latest); may != step.may {
+			t.Errorf("in step %d it gave %v", i, may)
+		}
+	}
+}

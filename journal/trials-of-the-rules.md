@@ -30,6 +30,26 @@ The testers of the fixes also read the tests that those had replaced. They found
 | Copies | 1.20 to 1.21 | 1.20 |
 | A lone signer's full block (`BenchmarkFullBlocks`), in ms | 36, 33, 32 | 35, 33, 31 |
 
+## Two tests that were changed for Raft
+
+A model that had written neither change read both. Neither hides a fault of Tessel's.
+
+- **The check for leaks in `sequencer` ignores one wait inside Raft.** Every wait for one of Raft's calls goes through `core.await`, which returns when the member closes, so no `Close` or caller hangs on it. What stays is one goroutine and its entry. A member that was not closed would still show, by its other goroutines.
+- **`TestAMemberThatWasMovedWhileCutOffMakesNoSecondMajority` runs without the race detector.** Raft reads `s.peer` without its lock in three places of `replication.go`, and 1.8.0 still does. Two are arguments of a log call, which are read before any logger runs, so no logger can avoid the race.
+  The third reads the member's id, which a move does not change. At worst a line of the debug log has a garbled address. Only removing the member and adding it again would avoid the write, and that would change the group's size amid a move. So the test stays out, and `TestAMemberCanMove` keeps that code under the detector.
+
+## Leads that were followed up
+
+| Lead | Tried | Outcome |
+|---|---|---|
+| A member's source is stuck on an old, longer branch | on real processes | It repeated: [B5861](bugs/B5861-a-stuck-source-took-blocks-back.md) |
+| A funded sender is rejected | on real processes | It repeated: [B5862](bugs/B5862-a-funded-sender-was-rejected.md) |
+| A drop is made again by the next leader | with real engines in one process | It repeated: [B5863](bugs/B5863-a-drop-made-twice.md) |
+| `false` is success, and a timeout a rejection | in tests | Both repeated: [B5864](bugs/B5864-two-replies-passed-for-verdicts.md) |
+| A final block that is dated far ahead stops dates from counting | on a fake clock | It repeated: [B5860](bugs/B5860-a-proof-excused-old-finality.md) |
+| A later record with a lower `finalHeight` revives a key for a verifier | by reading | It does, as for a node: the highest record wins whole. It takes the rules keys, and `tessel rules new` keeps the height unless it is given another |
+| Some checks let a key of small order pass | by reading | No new genesis or record may have one. A segment answers nothing, and a header is checked again before it counts |
+
 ## Leads
 
 All are by reading, unless they say otherwise.
@@ -45,20 +65,16 @@ All are by reading, unless they say otherwise.
 
 **Ethereum**
 
-- With `--from`, a member whose client is stuck on an old, longer branch unwinds the others' blocks when it leads. A watcher may see a shorter final branch first, and exit with 78.
+- With `--from`, a watcher may see a shorter final branch first, and exit with 78.
 - A forced record saves removed transactions only from each member's geth. If all lack those blocks just then, they are lost.
 - An unwind whose blocks cannot reach a majority in time is refused, and each retry has more to send. Each new leader downloads every member's whole list again.
-- A drop that a leader has saved and not shared is made again by the next, which would end what its sender has had accepted in between.
 - A standby whose geth answers from an unwound branch may forget a copy as spent, since only heights are compared.
-- On starved cores a wallet had the receipt of its funding, and its next payment was rejected for lack of funds (seen once).
 - A member that had been upgraded from `695a081f` revived a dropped payment in one run of twelve after its fix (seen). The old member may have led.
 - A sender can have geth's pool emptied at every block, at a cost that has not been measured.
 - Not tried on the fixes: `--from`, blob and EIP-7702 transactions, slow or full disks, and the inbox's limits.
 
 **Clients**
 
-- A later record with a lower `finalHeight` makes a retired key good again for a verifier.
-- `client.SendTransaction` takes `{"result":false}` for success. A sequencer's error with an unknown code, such as one for a timeout, becomes a rejection.
 - A `Follower` takes any error of `Header` for "never seen", so on a stale node it may miss a `Rewind` after a revocation, or while finality stalls.
 - A node logs 200 bytes of a URL's error page, which may echo a secret in its path. The shipped nginx file keeps a stale node in turn.
 
@@ -72,7 +88,6 @@ All are by reading, unless they say otherwise.
 - `tessel_submitBlock` once succeeded for a block above a fork that finality had ruled out, at a node that probably could not link it (seen).
 - A thin newcomer once imported 3.3 MB of a state of 1.87 MB (seen).
 - Bans are saved, and idle connections timed, by the wall clock.
-- Segments, `storage/void.go`, `Certificate.SignedBy` and `clients/js` seem to lack the check for keys of small order.
 - A heavy header of a retired key that came before `finalHeight` stays in the tree, and may be fetched again and again.
 - The state's own files once took the reserve of a full volume, which then could not be pruned (seen, in one of six).
 - An old log that is put back is indexed after the kept files, so its marks may outrank later ones.

@@ -195,6 +195,30 @@ func TestADropOutlivesItsLeaderThoughTheNextHasMissedIt(t *testing.T) {
 	all[2].expectNonce(funded, 0)
 }
 
+func TestADropThatTheNextLeaderMakesAgainEndsNoTransactionWithAHash(t *testing.T) {
+	all := newBuilders(t, 3)
+	loseMoney(all[0], all[1:]...)
+	for _, standby := range all[1:] {
+		standby.takesNoRecords.Store(true)
+	}
+	if _, err := all[0].buildNext(t.Context(), all[0].requeue.Load()); err == nil {
+		t.Fatal("the drop was shared")
+	}
+	next := pay(funded, 0, payee, 2, 1)
+	err := all[0].offer(next)
+	all[0].cutOff.Store(true)
+	for _, standby := range all[1:] {
+		standby.takesNoRecords.Store(false)
+	}
+	all[1].lead()
+	if got := all[1].advance(3); err == nil && !slices.Contains(got, next.Hash()) {
+		t.Error("it had a hash, and is in no block")
+	} else if err != nil {
+		all[1].accept(next)
+		all[1].advanceUntil(next)
+	}
+}
+
 func TestBlocksThatAreDoneLeaveTheFileAndNoMemberBringsThemBack(t *testing.T) {
 	testmark.Slow(t)
 	all := newBuilders(t, 3)

@@ -32,12 +32,13 @@ import (
 type builder struct {
 	*testing.T
 	*engine
-	cfg     engineapi.RequeueConfig
-	requeue atomic.Pointer[engineapi.Requeue]
-	group   []*builder
-	term    atomic.Uint64
-	cutOff  atomic.Bool
-	isOld   atomic.Bool // it answers as the release 695a081f does
+	cfg            engineapi.RequeueConfig
+	requeue        atomic.Pointer[engineapi.Requeue]
+	group          []*builder
+	term           atomic.Uint64
+	cutOff         atomic.Bool
+	takesNoRecords atomic.Bool
+	isOld          atomic.Bool // it answers as the release 695a081f does
 }
 
 func (b *builder) Lead() (journal.Lead, <-chan struct{}) {
@@ -45,7 +46,7 @@ func (b *builder) Lead() (journal.Lead, <-chan struct{}) {
 }
 
 func (b *builder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if b.cutOff.Load() {
+	if b.cutOff.Load() || (b.takesNoRecords.Load() && r.URL.Path == "/removed") {
 		panic(http.ErrAbortHandler)
 	} else if b.isOld.Load() && !slices.Contains([]string{"/transaction", "/pool", "/removed"}, r.URL.Path) {
 		http.Error(w, "no such request", http.StatusInternalServerError)

@@ -959,6 +959,10 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5607](B5607-a-thin-newcomer-drops-chunks-of-state.md) | A new node with a checkpoint, on a thin link, throws away whole chunks of state | open |
 | [B5608](B5608-junk-prolongs-a-refusal.md) | A peer that sends junk for a withheld chain prolongs a refusal | partly open |
 | [B5860](B5860-a-proof-excused-old-finality.md) | A proof, or an ancestor's date, kept a node fresh past `maxFinalAge` | fixed |
+| [B5861](B5861-a-stuck-source-took-blocks-back.md) | A member whose source was stuck on an old, longer branch unwound the group's blocks | fixed |
+| [B5862](B5862-a-funded-sender-was-rejected.md) | A wallet that had the receipt of its funding was rejected for lack of funds | fixed |
+| [B5863](B5863-a-drop-made-twice.md) | A drop that two leaders made in turn ended a transaction that had been accepted in between | fixed |
+| [B5864](B5864-two-replies-passed-for-verdicts.md) | A timeout passed for a rejection, and `false` for an acceptance | fixed |
 | [B5890](B5890-judge-awaited-an-event-after-an-unwind.md) | A judge waited for an event that was not due, after `db unwind` | fixed |
 
 <!-- end of generated text -->

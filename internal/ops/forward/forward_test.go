@@ -134,6 +134,7 @@ func TestOnlyWhatWasCertainlyNotTakenGoesToTheNextURL(t *testing.T) {
 		"false, with no code":  {200, `{"result":false,"error":{"message":"full"}}`, api.ErrRejected, false},
 		"a null error":         {200, `{"result":true,"error":null}`, nil, false},
 		"a full pool":          {429, `{"error":{"code":-32005,"message":"full"}}`, api.ErrLimit, false},
+		"geth's timeout":       {200, `{"error":{"code":-32002,"message":"request timed out"}}`, api.ErrOutcomeUnknown, false},
 		"an internal error":    {200, `{"error":{"code":-32603,"message":"oops"}}`, api.ErrOutcomeUnknown, false},
 		"a hang-up":            {0, ``, api.ErrOutcomeUnknown, false},
 		"a proxy's timeout":    {504, `<html>`, api.ErrOutcomeUnknown, false},

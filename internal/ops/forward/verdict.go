@@ -65,6 +65,9 @@ func turnsAway(status int) bool {
 	return status >= http.StatusMultipleChoices && status < http.StatusInternalServerError
 }
 
+// gethTimedOut is the code with which go-ethereum's server gives up waiting for a call, which goes on.
+const gethTimedOut = -32002
+
 // refusalOf keeps the sequencer's own words for a rejection, since wallets match them.
 func refusalOf(e *api.Error) error {
 	switch e.Code {
@@ -72,7 +75,7 @@ func refusalOf(e *api.Error) error {
 		return &failure{summary: "is not taking transactions"}
 	case api.ErrNoMethod.Code, api.ErrInvalidRequest.Code, api.ErrParse.Code:
 		return &failure{summary: "does not serve the method", cause: e}
-	case api.ErrOutcomeUnknown.Code, api.ErrInternal.Code:
+	case api.ErrOutcomeUnknown.Code, api.ErrInternal.Code, gethTimedOut:
 		return &failure{summary: "failed", cause: e, maybeTaken: true}
 	case api.ErrLimit.Code:
 		return e
