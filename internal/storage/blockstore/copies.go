@@ -10,9 +10,9 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/durable"
@@ -181,16 +181,17 @@ func (c *copies) save(data []byte) error {
 	return nil
 }
 
-// await runs both fsyncs. The first is offered to another goroutine, and is run here if that has not begun
-// it by the end of the second. On a machine that is short of CPU, a thread takes far longer to wake than a disk to sync.
+// await runs fsyncs, the last on this goroutine.
 func (c *copies) await(syncs []func() error) error {
-	if !c.parallel || len(syncs) < 2 {
+	if !c.parallel || len(syncs) == 0 {
 		return inOrder(syncs...)
 	}
-	first := sync.OnceValue(syncs[0])
-	go func() { _ = first() }() // the call below returns its error
-	err := syncs[1]()
-	return cmp.Or(err, first())
+	var others errgroup.Group
+	for _, sync := range syncs[:len(syncs)-1] {
+		others.Go(sync)
+	}
+	err := syncs[len(syncs)-1]()
+	return cmp.Or(err, others.Wait())
 }
 
 // restoreIfLost makes a copy that was not open. An fsync also succeeds on a file that has been
