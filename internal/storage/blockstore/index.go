@@ -41,7 +41,8 @@ func (s *slot) parts() (parts Parts) {
 // page is the slots of a stretch of heights, in order of height.
 type page struct {
 	slots  []slot
-	dirty  bool
+	dirty  bool // it has changed since it was read, or last copied to be written
+	saving bool // that copy has yet to be written
 	usedAt uint64
 }
 
@@ -190,7 +191,7 @@ func (x *index) evict() {
 	for {
 		clean, oldest := 0, uint64(0)
 		for number, p := range x.pages {
-			if !p.dirty {
+			if !p.dirty && !p.saving {
 				clean++
 				if clean == 1 || p.usedAt < x.pages[oldest].usedAt {
 					oldest = number
@@ -297,9 +298,20 @@ func (x *index) slots(number, first, last uint64) ([]slot, error) {
 	return slices.Clone(p.slots[from:max(from, to)]), nil
 }
 
-// flush writes the pages that have changed, and returns the generations of all.
-// It does not hold up readers, and must not run beside note.
-func (x *index) flush(newest segment) (map[uint64]uint64, error) {
+// flush writes the pages that have changed.
+func (x *index) flush(newest segment) error {
+	changed, _ := x.copyChanged(newest)
+	return x.write(changed)
+}
+
+// pageCopy is what a page's file is to hold.
+type pageCopy struct {
+	number uint64
+	data   []byte
+}
+
+// copyChanged returns the pages that have changed, for write, and the generations that all will then have.
+func (x *index) copyChanged(newest segment) (changed []pageCopy, generations map[uint64]uint64) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, number := range x.numbers {
@@ -308,17 +320,25 @@ func (x *index) flush(newest segment) (map[uint64]uint64, error) {
 		if x.lost[number] != nil {
 			x.generations[number] = generation // its file lacks later records, even if it turns out readable
 		} else if p := x.pages[number]; p != nil && p.dirty {
-			data := p.encode(generation)
-			x.mu.Unlock()
-			err := x.replaceChecked(pageName(number), data)
-			x.mu.Lock()
-			if err != nil {
-				return nil, err
-			}
-			x.generations[number] = generation
-			p.dirty = false // damage that was forgotten meanwhile will be found again
+			changed = append(changed, pageCopy{number, p.encode(generation)})
+			x.generations[number], p.dirty, p.saving = generation, false, true
 		}
 	}
+	return changed, maps.Clone(x.generations)
+}
+
+// write holds up neither readers nor commits. A page stays in memory until it has been written.
+func (x *index) write(changed []pageCopy) error {
+	for _, c := range changed {
+		if err := x.replaceChecked(pageName(c.number), c.data); err != nil {
+			return err
+		}
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, c := range changed {
+		x.pages[c.number].saving = false
+	}
 	x.evict()
-	return maps.Clone(x.generations), nil
+	return nil
 }

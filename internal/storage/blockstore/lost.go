@@ -88,7 +88,7 @@ func (x *index) forgetAll(newest segment, isLost func(place) bool) (heights Span
 				}
 			}
 		}
-		if _, err := x.flush(newest); err != nil { // so that a great loss needs little memory
+		if err := x.flush(newest); err != nil { // so that a great loss needs little memory
 			return nil, err
 		}
 	}

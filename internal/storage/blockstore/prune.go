@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxRetired bounds the segments pruned in one call, which holds up commits.
+	// maxRetired bounds the segments pruned in one call, for which a stop waits.
 	// The log grows by at most one between calls, so a backlog drains.
 	maxRetired = 4
 	// Changed pages of the index stay in memory until their segment ends. Marks are so small that a
@@ -78,22 +78,22 @@ func (t *tally) summary(seg segment) summary {
 }
 
 // Compact starts a new segment if the active one is full, and deletes old ones
-// whose payloads keep does not name. Commits wait for it, so call it when none
-// is expected.
+// whose payloads keep does not name. Commits go on meanwhile.
 func (s *Store) Compact(keep Retention) error {
 	if err := s.loadPages(s.due(keep)); err != nil {
 		return err
 	}
-	return s.write(func() error {
+	return s.tend(func() error {
 		if err := s.leaveDamagedFiles(); err != nil {
 			return err
 		}
-		if s.active.size >= s.segmentBytes {
+		size := s.activeBytes()
+		if size >= s.segmentBytes {
 			s.putOff.Clear()
 		}
 		due := s.due(keep)
-		endsEarly := s.active.size >= s.segmentBytes/earlyEndShare && s.index.dirtyPages() >= maxDirtyPages
-		if s.active.size < s.segmentBytes && !endsEarly && len(due) < maxRetired {
+		endsEarly := size >= s.segmentBytes/earlyEndShare && s.index.dirtyPages() >= maxDirtyPages
+		if size < s.segmentBytes && !endsEarly && len(due) < maxRetired {
 			return nil
 		}
 		return s.retire(due, keep)
@@ -121,7 +121,7 @@ func (s *Store) retire(segments []segment, keep Retention) error {
 var errUnread = errors.New("the segment cannot be read in full")
 
 // loadPages reads the pages that pruning some segments will need. If one has to be
-// built again, commits then go on meanwhile.
+// built again, no lock is then held meanwhile.
 func (s *Store) loadPages(segments []segment) error {
 	for _, m := range *s.sealed.Load() {
 		if !slices.Contains(segments, m.Segment) {
@@ -213,12 +213,33 @@ func (s *Store) evacuate(seg segment, keep Retention) error {
 		return errUnread
 	}
 	if err == nil && len(forNow) > 0 {
-		err = s.append(forNow, nil)
+		err = s.write(func() error {
+			needed, err := s.stillNeeded(forNow, forNow)
+			if err != nil || len(needed) == 0 {
+				return err
+			}
+			return s.append(needed, nil)
+		})
 	}
 	if err == nil && len(forever) > 0 {
 		err = s.appendKept(forever)
 	}
 	return err
+}
+
+// stillNeeded picks the copies of those records on which the index still depends. A commit may have discarded,
+// pardoned or saved again a block since they were read, and a copy must not undo that. The caller is the one writer.
+func (s *Store) stillNeeded(originals, copies []record) (needed []record, _ error) {
+	for i, r := range originals {
+		slot, err := s.index.slot(r.height, r.id)
+		if err != nil {
+			return nil, err
+		}
+		if slot.dependsOn(r) {
+			needed = append(needed, copies[i])
+		}
+	}
+	return needed, nil
 }
 
 // dependsOn reports whether a slot would differ if it were built without a record.
@@ -239,7 +260,7 @@ type keptExtent struct {
 	Pages           pageSet
 }
 
-func (s *Store) appendKept(records []record) (err error) {
+func (s *Store) appendKept(originals []record) (err error) {
 	if s.kept == nil || s.kept.size >= s.segmentBytes {
 		if s.kept != nil {
 			s.kept.file.Close() // already synced
@@ -250,7 +271,7 @@ func (s *Store) appendKept(records []record) (err error) {
 			return err
 		}
 	}
-	records = append(records, record{kind: kindCommit})
+	records := append(slices.Clone(originals), record{kind: kindCommit})
 	if err := s.writeTo(s.kept, records); err != nil {
 		return err
 	}
@@ -259,5 +280,11 @@ func (s *Store) appendKept(records []record) (err error) {
 		pages = pages.with(r)
 	}
 	s.keptFiles[s.kept.segment] = keptExtent{s.kept.size, s.kept.size, pages}
-	return s.index.note(records)
+	return s.write(func() error {
+		needed, err := s.stillNeeded(originals, records)
+		if err != nil {
+			return err
+		}
+		return s.index.note(needed)
+	})
 }

@@ -13,73 +13,6 @@ import (
 	"github.com/tessel-network/tessel/chain"
 )
 
-const manifestName = "MANIFEST"
-
-// manifest is a checkpoint: the index on disk covers every segment below Next.
-type manifest struct {
-	Next     segment
-	Active   bool // Next had been created
-	Sealed   []summary
-	Kept     map[segment]keptExtent
-	Pages    map[uint64]uint64 // the generation of each
-	Progress Progress
-	// Retired are deleted just after this is saved. A start deletes no other segment, which somebody must have put back.
-	Retired []segment `json:",omitempty"`
-}
-
-// seal ends the active segment.
-func (s *Store) seal() error {
-	active := s.active
-	if active.size > 0 {
-		// A last batch that holds only the progress shows that those before it
-		// are whole, and lets that be found again without the manifest.
-		if err := s.append(nil, s.progress.Load()); err != nil {
-			return err
-		}
-		sealed := append(slices.Clip(*s.sealed.Load()), s.tally.summary(active.segment))
-		s.sealed.Store(&sealed)
-	} else {
-		s.unused = append(s.unused, active.segment)
-	}
-	s.active = nil
-	return active.file.Close()
-}
-
-// checkpoint saves the index, leaving out the retired segments, which it then
-// deletes. The active segment, if there is one, must be empty.
-func (s *Store) checkpoint(retired []segment) error {
-	sealed := slices.DeleteFunc(slices.Clone(*s.sealed.Load()), func(m summary) bool { return slices.Contains(retired, m.Segment) })
-	pages, err := s.index.flush(s.last)
-	if err != nil {
-		return err
-	}
-	m := manifest{Next: s.last + 1, Sealed: sealed, Kept: s.keptFiles, Pages: pages, Progress: s.Progress(), Retired: slices.Concat(retired, s.unused)}
-	if s.active != nil {
-		m.Next, m.Active = s.active.segment, true
-	}
-	data, err := json.Marshal(m)
-	if err != nil {
-		return err
-	}
-	d := s.logs.dir
-	if err := inOrder(d.sync, func() error { return d.replaceChecked(manifestName, data) }, d.sync); err != nil {
-		return err
-	}
-	s.sealed.Store(&sealed)
-	for seg, extent := range s.keptFiles {
-		if s.kept == nil || seg != s.kept.segment {
-			s.keptPages.Store(seg, extent.Pages)
-		}
-	}
-	s.unused = nil
-	for _, seg := range m.Retired {
-		if err := s.logs.remove(seg); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func inOrder(steps ...func() error) error {
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -87,18 +20,6 @@ func inOrder(steps ...func() error) error {
 		}
 	}
 	return nil
-}
-
-// roll starts a new active segment, and makes a checkpoint of all before it.
-func (s *Store) roll(retired []segment) error {
-	return inOrder(s.seal, s.startSegment, func() error { return s.checkpoint(retired) }, s.writeRecord)
-}
-
-func (s *Store) startSegment() (err error) {
-	s.last++
-	s.tally = tally{}
-	s.active, err = s.logs.createSegment(s.last)
-	return err
 }
 
 // recover brings the index up to date with the log. It never writes to an old
@@ -150,6 +71,9 @@ func (s *Store) recover(genesis chain.Hash, witness string) error {
 	s.last = max(s.last, s.ownEnd(head).segment, indexed.segment)
 	if m.Active && m.Next != s.ownEnd(head).segment && !slices.Contains(segments, m.Next) {
 		s.report(fmt.Errorf("%s, the newest segment, is missing: %w", s.logs.join(m.Next.name()), ErrDamaged))
+	}
+	if err := s.reportUnsealed(m, segments, s.ownEnd(head)); err != nil {
+		return err
 	}
 	for _, seg := range segments {
 		s.last = max(s.last, seg&^keptBit)
@@ -204,14 +128,14 @@ func (s *Store) recover(genesis chain.Hash, witness string) error {
 }
 
 // endRecovery saves the progress and the doubtful records in a new segment, and makes a checkpoint.
-func (s *Store) endRecovery(replayed bool, doubtful []record, lost Spans, retired []segment) error {
+func (s *Store) endRecovery(replayed bool, doubtful []record, lost Spans, retired []segment) (err error) {
 	progress := s.Progress()
 	progress.NoteLost(lost)
-	if err := s.startSegment(); err != nil {
+	if s.active, err = s.nextSegment(); err != nil {
 		return err
 	}
 	if !replayed && len(lost) == 0 && len(retired) == 0 {
-		return inOrder(func() error { return s.checkpoint(nil) }, s.writeRecord)
+		return inOrder(func() error { return s.save(s.checkpoint(nil)) }, s.writeRecord)
 	}
 	if err := s.append(doubtful, &progress); err != nil {
 		return err
@@ -287,8 +211,7 @@ func (s *Store) replayKept(seg segment, present []segment) error {
 		return err
 	}
 	s.keptFiles[seg] = keptExtent{size, extent.Needed, extent.Pages}
-	_, err = s.index.flush(s.last + 1) // so that a replay of everything needs little memory
-	return err
+	return s.index.flush(s.last + 1) // so that a replay of everything needs little memory
 }
 
 // replay takes in a segment that the index does not cover.
@@ -325,7 +248,7 @@ func (s *Store) replay(seg segment, doubtful []record) (_ []record, end uint32, 
 	}
 	sealed := append(*s.sealed.Load(), count.summary(seg))
 	s.sealed.Store(&sealed)
-	if _, err := s.index.flush(s.last + 1); err != nil { // so that a replay of everything needs little memory
+	if err := s.index.flush(s.last + 1); err != nil { // so that a replay of everything needs little memory
 		return nil, 0, err
 	}
 	doubtful, end, err = s.salvage(batch, torn, doubtful)

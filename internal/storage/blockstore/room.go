@@ -20,19 +20,15 @@ func (s *Store) lacksRoom(bytes uint64) bool {
 	return err == nil && usage.TotalBytes > 0 && usage.AvailBytes < bytes+min(usage.TotalBytes/reserveShare, mostReserveBytes)
 }
 
-// makeRoom prunes until there is room for some records, or fails as a full disk does.
-func (s *Store) makeRoom(records []record, keep Retention) error {
-	var bytes uint64
-	for _, r := range records {
-		bytes += uint64(len(r.data))
-	}
-	if bytes == 0 || !s.lacksRoom(bytes) {
-		return nil
-	}
+// makeRoom prunes until there is room for so many bytes, or fails as a full disk does.
+func (s *Store) makeRoom(bytes uint64, keep Retention) error {
 	// No block goes while it is promised. This also ends the log with a small batch, since a start saves the last one again.
-	p := s.Progress()
-	p.Kept.From, p.Recorded = max(p.Kept.From, keep.From), s.copies.sequence
-	if err := inOrder(func() error { return s.append(nil, &p) }, s.writeRecord); err != nil {
+	err := s.write(func() error {
+		p := s.Progress()
+		p.Kept.From, p.Recorded = max(p.Kept.From, keep.From), s.copies.sequence
+		return inOrder(func() error { return s.append(nil, &p) }, s.writeRecord)
+	})
+	if err != nil {
 		return err
 	}
 	for s.lacksRoom(bytes) {

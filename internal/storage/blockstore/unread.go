@@ -163,8 +163,7 @@ func (x *index) buildAgain(number uint64, newest segment) error {
 	}
 	delete(x.lost, number)
 	x.pages[number] = p
-	_, err = x.flush(newest) // so that many need little memory
-	return err
+	return x.flush(newest) // so that many need little memory
 }
 
 // setUnread notes in memory whether a record could be read. It reports whether the
