@@ -167,7 +167,7 @@ func (c *copies) save(data []byte) error {
 		if _, err := f.file.WriteAt(c.encode(data, f.next), int64(f.next)); err != nil {
 			return err
 		}
-		syncs = append(syncs, func() error { return twice(f.file.SyncData) })
+		syncs = append(syncs, f.file.SyncData)
 	}
 	if err := c.await(syncs); err != nil {
 		return err
