@@ -221,6 +221,15 @@ const (
 	packetOverhead    = 0.04
 )
 
+// The node's own processor.
+const (
+	// It is short if ticks come shortLateness late, as a mean over tickMemory of them. On an idle machine that is 1 to 2 ms.
+	shortLateness = 10 * time.Millisecond
+	tickMemory    = 8
+	// One tick counts up to longestLateness, so a single pause is no shortage.
+	longestLateness = 50 * time.Millisecond
+)
+
 // Offers.
 const (
 	// A stripe that is only rebuilt is offered rebuiltPenalty late. It is no spare for a neighbour

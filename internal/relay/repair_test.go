@@ -185,6 +185,31 @@ func TestARelayThatHasFailedIsWaitedForLessUntilItDeliversAgain(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsShortOfProcessorTimeDoesNotFetchABlockThatIsStillComing(t *testing.T) {
+	for _, c := range []struct {
+		name        string
+		stall       time.Duration
+		lasts       bool
+		least, most time.Duration
+	}{
+		{"with time to spare", 2 * ms, true, 4 * time.Second, 5 * time.Second},
+		{"after one long pause", 5 * time.Second, false, 4 * time.Second, 5 * time.Second},
+		{"starved", 30 * ms, true, 8 * time.Second, 10 * time.Second},
+	} {
+		n := newWorld(t).newNode()
+		p := n.stranger()
+		n.w.run(10 * time.Second) // it has not just started
+		n.stall = c.stall
+		if n.w.run(250 * ms); !c.lasts {
+			n.stall = 0
+		}
+		n.w.run(2 * time.Second)
+		if waited := n.waitFor(n.w.sign(large), p); waited < c.least || waited > c.most {
+			t.Errorf("%s, it waited for %v", c.name, waited)
+		}
+	}
+}
+
 func TestOnAThinLinkARelayThatHasFailedIsWaitedForAsLongAsEver(t *testing.T) {
 	n := newWorld(t).newNode()
 	n.link.Up = 1e6 / 8

@@ -149,7 +149,8 @@ type node struct {
 	withholds func(*segment.Chunk) bool
 
 	certificate *chain.Certificate
-	jobs        int // under way
+	jobs        int           // under way
+	stall       time.Duration // by which its timers are late
 }
 
 // end is a node's side of a connection.
@@ -226,7 +227,7 @@ func (n *node) lies() (count int) {
 
 func (n *node) Now() time.Time                                { return n.w.now }
 func (n *node) Rand() *rand.Rand                              { return n.w.rand }
-func (n *node) After(d time.Duration, f func()) machine.Timer { return n.w.after(d, f) }
+func (n *node) After(d time.Duration, f func()) machine.Timer { return n.w.after(d+n.stall, f) }
 func (n *node) Link() machine.Link                            { return n.link }
 
 func (n *node) Send(p *machine.Peer, m wire.Message) {
