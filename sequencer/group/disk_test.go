@@ -331,6 +331,7 @@ func TestAnEntryIsSavedInOneRoundOfSyncsThoughASnapshotIsBeingSaved(t *testing.T
 	}
 	s.saved, s.journal = func(time.Time) {}, new(journal.Journal)
 	_ = s.StoreLog(&raft.Log{Index: 1, Term: 1})
+	s.blank.named <- <-s.blank.named
 	syncs.Add(4) // the snapshot, two entries and their directory
 	armed.Store(true)
 	var saving sync.WaitGroup

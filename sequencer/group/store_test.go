@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/hashicorp/raft"
 
+	"github.com/tessel-network/tessel/internal/util/testmark"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
 
@@ -82,4 +83,40 @@ func TestAPowerCutAtAnyStepOfTheLogKeepsEverySavedEntryAndBringsNoReplacedOneBac
 			}
 		}
 	}
+}
+
+func TestAnEntryThatFindsItsBlankWaitsForOneSyncAndABlankIsNoDamage(t *testing.T) {
+	testmark.OnFakeClock(t, func(t *testing.T) {
+		files, synced := vfs.NewCrashableMem(), make(chan string, 100)
+		var warnings bytes.Buffer
+		open := func(disk vfs.FS) *store {
+			s, err := openStore(disk, "/", "owner", slog.New(slog.NewTextHandler(&warnings, nil)), func(err error) { t.Error(err) })
+			if err != nil {
+				t.Fatal(err)
+			}
+			s.saved = func(time.Time) {}
+			return s
+		}
+		s := open(errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+				time.Sleep(time.Second)
+				synced <- op.Path
+			}
+			return nil
+		})))
+		defer s.close()
+		for index := range uint64(3) {
+			before := len(synced)
+			_ = s.StoreLog(&raft.Log{Index: 1 + index, Term: 1})
+			if syncs := len(synced) - before; index > 0 && syncs != 1 {
+				t.Errorf("it has waited for %d syncs", syncs)
+			}
+			for range 2 { // before the next blank has its name, and after
+				if last := open(files.CrashClone(vfs.CrashCloneCfg{})).last(); last.Index != 1+index || warnings.Len() > 0 {
+					t.Errorf("after a power cut the log ends at %v, and the warnings are %q", last, &warnings)
+				}
+				time.Sleep(2 * time.Second)
+			}
+		}
+	})
 }
