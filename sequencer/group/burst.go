@@ -85,9 +85,18 @@ type burst struct {
 	repairs int
 }
 
-// newBurst takes the uplink to carry the path's rate, and the least rate for each two members.
+// uplinkMbit is what the uplink carries whatever the paths' rates. That is the least rate for each two members, or for
+// each one if probes have shown twice as much. Losses that other traffic causes then leave room for repairs and for catching up.
+func (b *bursts) uplinkMbit() int {
+	best, most := 0, leastMbit*len(b.receivers)
+	for _, r := range b.receivers {
+		best = max(best, r.best)
+	}
+	return min(max(best, most)/2, most)
+}
+
 func (b *bursts) newBurst(r *receiver, entry []byte, mbit int, purpose time.Duration) *burst {
-	made := &burst{entry: entry, ofEntry: r.entries + 1, to: r.at, mbit: mbit, uplinkMbit: leastMbit * len(b.receivers) / 2, sealer: newSealer(r.key), sent: make(chan struct{}),
+	made := &burst{entry: entry, ofEntry: r.entries + 1, to: r.at, mbit: mbit, uplinkMbit: b.uplinkMbit(), sealer: newSealer(r.key), sent: make(chan struct{}),
 		urgency: purpose + r.distance/callRoundTrips + onLink(chain.MaxPayloadBytes, mbit), madeAt: time.Now()}
 	rand.Read(made.id[:])
 	return made
