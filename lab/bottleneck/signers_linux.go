@@ -21,6 +21,7 @@ import (
 	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/lab/steps"
 	"github.com/tessel-network/tessel/seal"
+	"github.com/tessel-network/tessel/segment"
 	"github.com/tessel-network/tessel/sequencer/group"
 	"github.com/tessel-network/tessel/sequencer/journal"
 )
@@ -28,6 +29,8 @@ import (
 const (
 	peakInterval = 100 * time.Millisecond
 	finalityLag  = 100
+	// transactionBytes of a full block are known while it is built, and its diff only at the end.
+	transactionBytes = 640 << 10
 )
 
 // signerTripMs is the round trip between each two signers.
@@ -133,6 +136,7 @@ func (s *signers) sign(i int) {
 			at.Tip = s.network.Genesis.Block().Header
 		}
 		for lead.Mine {
+			g.Foresee(body.Bytes()[transactionBytes:])
 			sealed, _ := seal.Sequencer{Key: s.network.SequencerKey}.Seal(seal.Draft{Parent: at.Tip, Body: body, Diff: diff, Uncoded: true})
 			e := journal.Entry{After: at.End, Blocks: []*chain.Block{sealed.Block}}
 			outcome, ended := g.Append(e), make(chan struct{})
@@ -144,6 +148,9 @@ func (s *signers) sign(i int) {
 			}()
 			if at.End, at.Tip = e.End(), e.Tip(); at.End.Count >= g.Journal().State().End.Count+8 { // as package sequencer waits
 				<-ended
+			}
+			for part := range slices.Chunk(body.Bytes()[:transactionBytes], segment.CutBytes) {
+				g.Foresee(part)
 			}
 			select {
 			case <-changed:
