@@ -75,6 +75,7 @@ type burst struct {
 	ofEntry          uint64 // counts those of its receiver, from 1
 	to               netip.AddrPort
 	mbit, uplinkMbit int
+	backlogMbit      int           // replaces uplinkMbit while the sending falls behind
 	urgency          time.Duration // the least goes first
 	sealer           cipher.AEAD
 	sent             chan struct{}
@@ -85,9 +86,9 @@ type burst struct {
 	repairs int
 }
 
-// uplinkMbit is what the uplink carries whatever the paths' rates. That is the least rate for each two members, or for
-// each one if probes have shown twice as much. Losses that other traffic causes then leave room for repairs and for catching up.
-func (b *bursts) uplinkMbit() int {
+// backlogMbit is up to the least rate for each member, if probes have shown that the uplink carries twice as much.
+// Losses that other traffic causes then leave room for repairs and for catching up.
+func (b *bursts) backlogMbit() int {
 	best, most := 0, leastMbit*len(b.receivers)
 	for _, r := range b.receivers {
 		best = max(best, r.best)
@@ -95,8 +96,9 @@ func (b *bursts) uplinkMbit() int {
 	return min(max(best, most)/2, most)
 }
 
+// newBurst takes the uplink to carry the path's rate, and the least rate for each two members.
 func (b *bursts) newBurst(r *receiver, entry []byte, mbit int, purpose time.Duration) *burst {
-	made := &burst{entry: entry, ofEntry: r.entries + 1, to: r.at, mbit: mbit, uplinkMbit: b.uplinkMbit(), sealer: newSealer(r.key), sent: make(chan struct{}),
+	made := &burst{entry: entry, ofEntry: r.entries + 1, to: r.at, mbit: mbit, uplinkMbit: leastMbit * len(b.receivers) / 2, backlogMbit: b.backlogMbit(), sealer: newSealer(r.key), sent: make(chan struct{}),
 		urgency: purpose + r.distance/callRoundTrips + onLink(chain.MaxPayloadBytes, mbit), madeAt: time.Now()}
 	rand.Read(made.id[:])
 	return made
