@@ -75,7 +75,6 @@ type burst struct {
 	ofEntry          uint64 // counts those of its receiver, from 1
 	to               netip.AddrPort
 	mbit, uplinkMbit int
-	backlogMbit      int           // replaces uplinkMbit while the sending falls behind
 	urgency          time.Duration // the least goes first
 	sealer           cipher.AEAD
 	sent             chan struct{}
@@ -86,19 +85,9 @@ type burst struct {
 	repairs int
 }
 
-// backlogMbit is up to the least rate for each member, if probes have shown that the uplink carries twice as much.
-// Losses that other traffic causes then leave room for repairs and for catching up.
-func (b *bursts) backlogMbit() int {
-	best, most := 0, leastMbit*len(b.receivers)
-	for _, r := range b.receivers {
-		best = max(best, r.best)
-	}
-	return min(max(best, most)/2, most)
-}
-
 // newBurst takes the uplink to carry the path's rate, and the least rate for each two members.
 func (b *bursts) newBurst(r *receiver, entry []byte, mbit int, purpose time.Duration) *burst {
-	made := &burst{entry: entry, ofEntry: r.entries + 1, to: r.at, mbit: mbit, uplinkMbit: leastMbit * len(b.receivers) / 2, backlogMbit: b.backlogMbit(), sealer: newSealer(r.key), sent: make(chan struct{}),
+	made := &burst{entry: entry, ofEntry: r.entries + 1, to: r.at, mbit: mbit, uplinkMbit: leastMbit * len(b.receivers) / 2, sealer: newSealer(r.key), sent: make(chan struct{}),
 		urgency: purpose + r.distance/callRoundTrips + onLink(chain.MaxPayloadBytes, mbit), madeAt: time.Now()}
 	rand.Read(made.id[:])
 	return made

@@ -23,7 +23,7 @@ var errParcelLost = errors.New("too few of an entry's datagrams have come")
 // inbox assembles the parcels that a leader's bursts bring.
 type inbox struct {
 	key      atomic.Pointer[inboxKey] // nil without a socket
-	patience time.Duration            // for a parcel of which nothing more comes, beyond the round trips of its repairs
+	patience time.Duration            // for a parcel of which nothing more comes
 	bursts   *bursts
 
 	mu        sync.Mutex
@@ -125,8 +125,7 @@ func (in *inbox) restore(m *raft.AppendEntriesRequest) error {
 func (in *inbox) take(from string, ids ...parcelID) ([][]byte, error) {
 	parts := make([][]byte, len(ids))
 	askAt := time.Now().Add(reorderWindow) // for those of which nothing comes
-	patience := in.patience + in.bursts.repairsTime(from)
-	for progress := time.Now(); time.Since(progress) < patience; {
+	for progress := time.Now(); time.Since(progress) < in.patience; {
 		var absent []parcelID
 		in.mu.Lock()
 		for i, id := range ids {

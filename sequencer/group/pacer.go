@@ -21,8 +21,6 @@ const (
 	paceSlack = time.Millisecond
 	// runDatagrams leave in one system call, and take 0.7 ms at the least rate.
 	runDatagrams = 16
-	// backlogTime is the shortest interval between blocks. A burst that has waited for so long shows that the sending falls behind.
-	backlogTime = 100 * time.Millisecond
 )
 
 // pacer sends the datagrams to all members. The uplink and each path have a clock, which says when they are free.
@@ -129,11 +127,7 @@ func onLink(bytes, mbit int) time.Duration {
 
 // charge moves the clocks on by a run that was due at some time.
 func (p *pacer) charge(s *sending, due time.Time, bytes int) {
-	uplinkMbit := s.uplinkMbit
-	if slices.ContainsFunc(p.waiting, func(s *sending) bool { return due.Sub(s.since) > backlogTime }) {
-		uplinkMbit = s.backlogMbit
-	}
-	p.uplink, p.paths[s.to] = due.Add(onLink(bytes, max(uplinkMbit, s.mbit))), due.Add(onLink(bytes, s.mbit))
+	p.uplink, p.paths[s.to] = due.Add(onLink(bytes, max(s.uplinkMbit, s.mbit))), due.Add(onLink(bytes, s.mbit))
 	if len(s.pieces) == 0 {
 		p.waiting = slices.DeleteFunc(p.waiting, func(other *sending) bool { return other == s })
 		s.done()

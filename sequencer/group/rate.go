@@ -29,7 +29,6 @@ var rateSteps = []int{leastMbit, 350, 500, 700, 1000, 1400, mostMbit}
 // So no block is put at risk to find the limit, and a standby knows its rates before it leads.
 type rate struct {
 	mbit     int // zero while blocks are to go in Raft's messages
-	best     int // the highest that a probe has passed since the bursts last ended
 	clean    int // entries since the last repair
 	failedAt time.Time
 	backoff  time.Duration // from then until the next probe
@@ -48,7 +47,7 @@ func (r *rate) probed(now time.Time, mbit int, passed bool) {
 	if !passed {
 		r.backOff(now)
 	} else if mbit == r.toProbe(now) {
-		r.mbit, r.best = mbit, max(r.best, mbit)
+		r.mbit = mbit
 	}
 }
 

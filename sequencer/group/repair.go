@@ -35,16 +35,6 @@ func (s *assembly) held() *big.Int {
 	return held
 }
 
-// repairsTime is how long all the repairs of a parcel from a member may take.
-func (b *bursts) repairsTime(from string) time.Duration {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if r := b.receivers[from]; r.listens() {
-		return maxRepairs * r.distance / callRoundTrips
-	}
-	return 0
-}
-
 // requestRepair asks a member for the rest of a parcel, and returns how long the answer may take.
 func (b *bursts) requestRepair(from string, id parcelID, held *big.Int) time.Duration {
 	b.mu.Lock()
