@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,13 +58,18 @@ func (t *transport) AppendEntriesPipeline(id raft.ServerID, to raft.ServerAddres
 	return p, nil
 }
 
-// noteSaving hears of the entries that this member begins to save. It never waits.
+// noteSaving hears of the entries that this member begins to save. It waits for no member.
 func (t *transport) noteSaving(entries []*raft.Log) {
+	woken := false
 	for p := range t.pipelines.Range {
 		select {
 		case p.(*pipeline).saving <- entries:
+			woken = true
 		default: // it is behind, and Raft will send them
 		}
+	}
+	if woken {
+		runtime.Gosched() // so that they leave before this thread blocks in the save
 	}
 }
 
