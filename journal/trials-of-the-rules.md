@@ -43,6 +43,7 @@ A model that had written neither change read both. Neither hides a fault of Tess
 | Lead | Tried | Outcome |
 |---|---|---|
 | A member's source is stuck on an old, longer branch | on real processes | It repeated: [B5861](bugs/B5861-a-stuck-source-took-blocks-back.md) |
+| A forced record, while no geth has the blocks | on real processes | It repeated: [B5865](bugs/B5865-a-forced-record-lost-transactions.md) |
 | A funded sender is rejected | on real processes | It repeated: [B5862](bugs/B5862-a-funded-sender-was-rejected.md) |
 | A drop is made again by the next leader | with real engines in one process | It repeated: [B5863](bugs/B5863-a-drop-made-twice.md) |
 | `false` is success, and a timeout a rejection | in tests | Both repeated: [B5864](bugs/B5864-two-replies-passed-for-verdicts.md) |
@@ -66,7 +67,7 @@ All are by reading, unless they say otherwise.
 **Ethereum**
 
 - With `--from`, a watcher may see a shorter final branch first, and exit with 78.
-- A forced record saves removed transactions only from each member's geth. If all lack those blocks just then, they are lost.
+- A forced certificate may let the journal forget removed blocks that no member's geth has, before a leader has saved their transactions.
 - An unwind whose blocks cannot reach a majority in time is refused, and each retry has more to send. Each new leader downloads every member's whole list again.
 - A standby whose geth answers from an unwound branch may forget a copy as spent, since only heights are compared.
 - A member that had been upgraded from `695a081f` revived a dropped payment in one run of twelve after its fix (seen). The old member may have led.

@@ -329,6 +329,31 @@ describe('a lone signer', () => {
   })
 })
 
+describe('a lone signer whose geth is down and has lost its disk', () => {
+  onDevnet('--signers', 1)
+
+  it('offers again the transactions of blocks that a forced record voids meanwhile', async () => {
+    await until(async () => await head() >= 2)
+    const hash = await pay()
+    const old = await receipt(hash)
+    await net.kill('geth1')
+    await net.kill('signer1', 'SIGTERM')
+    for (const name of fs.readdirSync(at('signers/signer1'))) { // as if the payment had long been forgotten
+      if (name.startsWith('kept-')) fs.truncateSync(at('signers/signer1/' + name))
+    }
+    fs.rmSync(at('nodes/geth1'), { recursive: true })
+    await run('geth', 'init', '--datadir', at('nodes/geth1'), '--state.scheme', 'hash', net.ethereum)
+    net.start('signer1')
+    const [key, record] = [at('keys/sequencer/second.key'), at('second.json')]
+    await run('tessel', 'keygen', key)
+    fs.writeFileSync(record, await run('tessel', 'rules', 'new', '--genesis', net.genesis, '--datadir', at('nodes/node1'), '--sequencer', `${Number(old.blockNumber)}:${key}`))
+    for (const holder of ['rules0', 'rules1']) await run('tessel', 'rules', 'sign', record, '--key', at(`keys/${holder}.key`))
+    await until(() => run('tessel', 'rules', 'submit', record, '--dir', at('signers/signer1/journal'), '--force'))
+    net.start('geth1')
+    await until(async () => (await receipt(hash)).blockHash !== old.blockHash)
+  })
+})
+
 describe('a lone signer whose key is stolen', () => {
   onDevnet('--signers', 1)
 

@@ -963,6 +963,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5862](B5862-a-funded-sender-was-rejected.md) | A wallet that had the receipt of its funding was rejected for lack of funds | fixed |
 | [B5863](B5863-a-drop-made-twice.md) | A drop that two leaders made in turn ended a transaction that had been accepted in between | fixed |
 | [B5864](B5864-two-replies-passed-for-verdicts.md) | A timeout passed for a rejection, and `false` for an acceptance | fixed |
+| [B5865](B5865-a-forced-record-lost-transactions.md) | A forced record lost the transactions of blocks that no signer's geth had just then | fixed |
 | [B5890](B5890-judge-awaited-an-event-after-an-unwind.md) | A judge waited for an event that was not due, after `db unwind` | fixed |
 
 <!-- end of generated text -->
