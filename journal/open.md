@@ -57,7 +57,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B5209](bugs/B5209-thin-uplinks-hold-back-an-overloaded-network.md) | If the publisher's uplink is too thin for the relay, its peers with very thin uplinks can all but stop the other nodes. | open | 5: P42 |
 | [B5210](bugs/B5210-only-peer-is-the-publisher.md) | A node that is pinned only to a publisher with three times the chain's rate is again and again up to 11 s behind, and refuses queries. Pin it to another node too. | open | 5: P42 |
 | [B5416](bugs/B5416-extra-blocks-keep-a-download-waiting.md) | On a tight disk a skip can pause for room that the node's own extra blocks take. It says so, and goes on once space is freed or the node is restarted. | open | 5: P41 |
-| [B5420](bugs/B5420-replayed-log-is-not-read-again.md) | If the newest log has a bad sector after a kill, a sound copy that is put back after the next start is used only after `tessel db check --repair`. Until then a node with no peer stays behind. | open | 2: P13 |
 | [B5604](bugs/B5604-a-reorg-is-slow-where-cpu-is-short.md) | Nodes with little CPU to spare need up to a minute to follow a reorg of 20 full blocks, not 10 s, and a herd that rejoins through one needs up to two. | open | 5: P47 |
 | [B5606](bugs/B5606-one-honest-peer-stays-seconds-behind.md) | A node with one honest peer on a narrow path, and 60 liars, now and then stays 4 to 6 s behind after it has caught up. | open | 5: P42 |
 | [B5607](bugs/B5607-a-thin-newcomer-drops-chunks-of-state.md) | On a link of about 120 kbit/s, a new node with a checkpoint may not get even a small state in seven minutes. Without a checkpoint, or on twice the link, it arrives. | open | 5: P41, P42 |
@@ -83,7 +82,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B5412](bugs/B5412-memory-is-given-back-late.md) | A node with a state of over 10 GB gives no memory back amid a reorg or a window of replay, so a program that grows quickly beside it can have it killed. Setting `--memory` avoids that. | partly open | P48 |
 | [B5418](bugs/B5418-garbled-sectors-spoil-both-records.md) | On a disk that garbles the sectors which it is writing when the power fails, a node can lose its head record, and then waits for a fresh block even with `--allow-stale-start`. It gives no wrong answer. | open | 2: P16 |
 | [B5419](bugs/B5419-pruned-log-is-deleted-again.md) | Logs of blocks that a node had pruned are not used if you put them back, though they are no longer deleted. Restore the whole directory instead. | partly open | 2: P13 |
-| [B5421](bugs/B5421-restarts-eat-the-reserve.md) | Each start on a full volume takes about 20 KiB of its reserve. After hundreds or thousands of restarts, a lower `--history` helps only once a few MB have been freed. | open | 2: P11 |
 | [B5510](bugs/B5510-stop-cuts-large-replies.md) | Behind a balancer, a restart or a kill of a node cuts a large reply that a slow client is still reading. Ask again. | open | P114 |
 | [B5511](bugs/B5511-pause-amid-an-undo.md) | If a node refuses queries for 15 s while it sends an `undo` of several pages, the subscriber is cut off and never gets it. Resume with `after`. | open | P78 |
 | [B5512](bugs/B5512-greedy-address-starves-a-subscriber.md) | An address with hundreds of subscriptions to old blocks of very many writes can keep another's subscriber from regaining the tip after a reorg. Limit connections at a proxy. | open | docs/rpc.md |

@@ -91,5 +91,4 @@ All are by reading, unless they say otherwise.
 - Bans are saved, and idle connections timed, by the wall clock.
 - A heavy header of a retired key that came before `finalHeight` stays in the tree, and may be fetched again and again.
 - The state's own files once took the reserve of a full volume, which then could not be pruned (seen, in one of six).
-- An old log that is put back is indexed after the kept files, so its marks may outrank later ones.
 - With no state nothing is pruned, so a lower `--history` cannot make room for a damaged state's replacement.

@@ -29,4 +29,4 @@ A file of the listed length with lower heights is found once the higher ones are
 
 ## What is left
 
-A log that the node had pruned is not used ([B5419](B5419-pruned-log-is-deleted-again.md)). A bad sector in the newest log is covered only once its heights are known to be lost, which the test arranges and a real start may not ([B5420](B5420-replayed-log-is-not-read-again.md)).
+A log that the node had pruned is not used ([B5419](B5419-pruned-log-is-deleted-again.md)). A bad sector in the newest log needed [a fix of its own](B5420-replayed-log-is-not-read-again.md).

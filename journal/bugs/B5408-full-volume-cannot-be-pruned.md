@@ -31,4 +31,4 @@ The reserve does not apply while a state is being replaced. That has a reserve o
 
 The node stops up to 128 MiB earlier, and each commit asks for the free space. Without new blocks, up to three logs that are due stay until room is needed.
 The state's own files and other programs can still take the reserve, and a volume that an earlier release has filled has none. A few MB must then be freed by hand.
-So can a long run of restarts ([B5421](B5421-restarts-eat-the-reserve.md)).
+A long run of restarts once could too ([B5421](B5421-restarts-eat-the-reserve.md)).

@@ -1,8 +1,6 @@
-# B5420. A sound copy of the newest log is ignored if the start after a kill met a bad sector in it
+# B5420. A sound copy of the newest log was ignored if the start after a kill met a bad sector in it
 
-**Open.** If the newest log has a bad sector after a kill, a sound copy that is put back after the next start is used only after `tessel db check --repair`. Until then a node with no peer stays behind.
-
-Kind: behind. Promise: 2: P13.
+**Fixed.** The next start uses such a copy.
 
 ## How it showed
 
@@ -10,9 +8,17 @@ A model, as a tester of [B5402](B5402-log-that-is-put-back.md), found it on real
 
 ## Cause
 
-The replay lists the log at its full length, and notes no lost heights, so later starts do not look into it. A block whose records all lay in that sector also passes for a discarded one.
-A fix would remember that a replay skipped bytes. It has not been tried.
+The replay listed the log at its full length, and noted no lost heights, so later starts did not look into it. A block whose records all lay in that sector also passed for a discarded one.
+
+## Fix
+
+The manifest lists such a log only up to its first damage. Each start already looks for sound records beyond a log's listed length.
 
 ## Test
 
-`blockstore.TestASoundCopyOfALogWhoseReplayMetABadSectorIsUsedAgain` is expected to fail.
+`blockstore.TestASoundCopyOfALogWhoseReplayMetABadSectorIsUsedAgain` failed without the fix. The tester's script passes.
+
+## Cost
+
+Each start reads the frames of the rest of that log, until it is pruned. If that rest is later cut off too, a read or the scrub finds that, and not the start.
+If it holds a block that is discarded and above the applied final one, a start lists the whole log again, and a copy that is put back after that needs `tessel db check --repair`.

@@ -1,8 +1,6 @@
-# B5421. Restarts on a full volume use up the reserve for pruning
+# B5421. Restarts on a full volume used up the reserve for pruning
 
-**Open.** Each start on a full volume takes about 20 KiB of its reserve. After hundreds or thousands of restarts, a lower `--history` helps only once a few MB have been freed.
-
-Kind: lesser. Promise: 2: P11.
+**Fixed.** A start deletes the logs that hold nothing but the progress, once there are more than eight.
 
 ## How it showed
 
@@ -11,8 +9,15 @@ A model, as a tester of [B5408](B5408-full-volume-cannot-be-pruned.md), found it
 ## Cause
 
 Each start writes small logs, and a log with no payload is never pruned. [A loop of power cuts](../hung-start.md) left the same litter.
-A fix would retire the logs that hold only the progress. It has not been tried.
+
+## Fix
+
+A start retires those logs as pruning does, after it has sealed a new one with the progress. So the progress still outlives the loss of the manifest. A log with any other record, or with any damage, stays.
 
 ## Test
 
-`blockstore.TestStartsThatSaveNoBlockLeaveNoLogsBehind` is expected to fail.
+`blockstore.TestStartsThatSaveNoBlockLeaveNoLogsBehind` failed without the fix, and `TestALogWithNoBlockStaysUntilAnotherHasTheProgress` cuts the power amid the deletion. The tester's script passes.
+
+## Cost
+
+A start reads up to about ten small files more.

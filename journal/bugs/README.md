@@ -930,8 +930,8 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5417](B5417-sample-repeats-saved-parts.md) | After a restart amid a skip, a sample asked for saved parts again | fixed |
 | [B5418](B5418-garbled-sectors-spoil-both-records.md) | One power cut can spoil both copies of the head record | open |
 | [B5419](B5419-pruned-log-is-deleted-again.md) | A pruned log that is put back is deleted again | partly open |
-| [B5420](B5420-replayed-log-is-not-read-again.md) | A sound copy of the newest log is ignored if the start after a kill met a bad sector in it | open |
-| [B5421](B5421-restarts-eat-the-reserve.md) | Restarts on a full volume use up the reserve for pruning | open |
+| [B5420](B5420-replayed-log-is-not-read-again.md) | A sound copy of the newest log was ignored if the start after a kill met a bad sector in it | fixed |
+| [B5421](B5421-restarts-eat-the-reserve.md) | Restarts on a full volume used up the reserve for pruning | fixed |
 | [B5500](B5500-leader-without-progress.md) | A leader that could not commit kept the lead | fixed |
 | [B5501](B5501-member-behind.md) | A member that was behind never caught up, and filled its own disk or the leader's | fixed |
 | [B5502](B5502-old-decisions.md) | A backup that was copied over one member let an Unwind pass the settled block | fixed |
@@ -958,6 +958,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5606](B5606-one-honest-peer-stays-seconds-behind.md) | Among Sybils, a node that has caught up from one honest peer can stay seconds behind | open |
 | [B5607](B5607-a-thin-newcomer-drops-chunks-of-state.md) | A new node with a checkpoint, on a thin link, throws away whole chunks of state | open |
 | [B5608](B5608-junk-prolongs-a-refusal.md) | A peer that sends junk for a withheld chain prolongs a refusal | partly open |
+| [B5760](B5760-an-old-mark-outranked-its-pardon.md) | A block that a repair had pardoned was invalid again once its page of the index was rebuilt | fixed |
 | [B5860](B5860-a-proof-excused-old-finality.md) | A proof, or an ancestor's date, kept a node fresh past `maxFinalAge` | fixed |
 | [B5861](B5861-a-stuck-source-took-blocks-back.md) | A member whose source was stuck on an old, longer branch unwound the group's blocks | fixed |
 | [B5862](B5862-a-funded-sender-was-rejected.md) | A wallet that had the receipt of its funding was rejected for lack of funds | fixed |

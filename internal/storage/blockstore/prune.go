@@ -20,6 +20,10 @@ const (
 	// is pruned, so that the segment need not wait for it. In catch-up, blocks from the tip land
 	// among those of history, and would otherwise pin every segment.
 	strayHeights = 4096
+	// A start deletes the logs that hold nothing but the progress, once there are more than maxBareLogs. None is read if it
+	// has over maxBareBytes, which are a few hundred commits.
+	maxBareLogs  = 8
+	maxBareBytes = 1 << 20
 )
 
 // summary describes a sealed segment.
@@ -180,6 +184,31 @@ func (s *Store) due(keep Retention) (due []segment) {
 	return due
 }
 
+// bareLogs lists the sealed segments that hold nothing but sound records of the progress, if there are many. Each start leaves
+// one or two, and no height makes them due. So a node that restarts on a full volume would use up the reserve for pruning.
+func (s *Store) bareLogs() (bare []segment, _ error) {
+	for _, m := range *s.sealed.Load() {
+		if len(m.Pages) > 0 || m.Bytes > maxBareBytes || s.isUnread(m.Segment) {
+			continue
+		}
+		end, other := uint32(identityBytes), false
+		whole, err := s.logs.scan(m.Segment, func(r record, skipped bool) error {
+			end, other = r.place.end(), other || skipped || r.kind != kindCommit
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		if size, err := s.logs.size(m.Segment); err == nil && whole && !other && m.Bytes <= size && size <= end {
+			bare = append(bare, m.Segment)
+		}
+	}
+	if len(bare) <= maxBareLogs {
+		return nil, nil
+	}
+	return bare, nil
+}
+
 // evacuate moves out of a segment the records that are still needed, so that it can be
 // deleted. Those that are never pruned go to a file of kept records, and so move only once.
 func (s *Store) evacuate(seg segment, keep Retention) error {
@@ -203,6 +232,8 @@ func (s *Store) evacuate(seg segment, keep Retention) error {
 		case errors.Is(err, ErrDamaged):
 			return nil // whoever reads it next will find it gone
 		case r.kind.isPayload() && !keep.Slice.Has(r.height):
+			forNow = append(forNow, r)
+		case r.kind == kindPardon: // a page is built from the kept files first, and the mark may still be in a log
 			forNow = append(forNow, r)
 		default:
 			forever = append(forever, r)

@@ -121,7 +121,11 @@ func (s *Store) recover(genesis chain.Hash, witness string) error {
 		return err
 	}
 	retired = slices.DeleteFunc(retired, func(seg segment) bool { return slices.Contains(returned, seg) || !s.isLeftOver(m, seg) })
-	if err := s.endRecovery(replayed, doubtful, lost, retired); err != nil {
+	bare, err := s.bareLogs()
+	if err != nil {
+		return err
+	}
+	if err := s.endRecovery(replayed, doubtful, lost, append(retired, bare...)); err != nil {
 		return err
 	}
 	return inOrder(func() error { return s.readAgain(append(unread, returned...)) }, s.restoreUncompared)
@@ -223,9 +227,13 @@ func (s *Store) replayKept(seg segment, present []segment) error {
 func (s *Store) replay(seg segment, doubtful []record) (_ []record, end uint32, _ error) {
 	var batch []record
 	var count tally
+	var beforeLoss *uint32 // where the last batch before any damage ends
 	torn := false
 	err := s.scanForIndex(seg, func(r record, skipped bool) error {
 		if n := len(batch); n > 0 && batch[n-1].kind == kindCommit {
+			if torn && beforeLoss == nil {
+				beforeLoss = new(count.end)
+			}
 			count.add(batch)
 			if torn {
 				s.report(fmt.Errorf("%s has lost records before byte %d: %w", s.logs.join(seg.name()), count.end, ErrDamaged))
@@ -246,7 +254,11 @@ func (s *Store) replay(seg segment, doubtful []record) (_ []record, end uint32, 
 			return nil, 0, cannotRead(s.logs.join(seg.name()), cmp.Or(err, error(syscall.EIO)))
 		}
 	}
-	sealed := append(*s.sealed.Load(), count.summary(seg))
+	listed := count.summary(seg)
+	if beforeLoss != nil { // each start looks beyond the listed length, and so finds a sound copy that is put back
+		listed.Bytes = *beforeLoss
+	}
+	sealed := append(*s.sealed.Load(), listed)
 	s.sealed.Store(&sealed)
 	if err := s.index.flush(s.last + 1); err != nil { // so that a replay of everything needs little memory
 		return nil, 0, err

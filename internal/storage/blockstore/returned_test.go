@@ -126,7 +126,6 @@ func TestPrunedLogsThatArePutBackAreUsedAgain(t *testing.T) {
 }
 
 func TestASoundCopyOfALogWhoseReplayMetABadSectorIsUsedAgain(t *testing.T) {
-	testmark.KnownBug(t, "B5420")
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs)
 	puts, file := fill(t, s, 10, 1, keepAll), s.active.segment.name()
@@ -140,7 +139,6 @@ func TestASoundCopyOfALogWhoseReplayMetABadSectorIsUsedAgain(t *testing.T) {
 }
 
 func TestStartsThatSaveNoBlockLeaveNoLogsBehind(t *testing.T) {
-	testmark.KnownBug(t, "B5421")
 	fs := vfs.NewCrashableMem()
 	for range 50 {
 		must(t, open(t, fs).Commit(&Batch{Progress: new(Progress)}))
@@ -148,5 +146,50 @@ func TestStartsThatSaveNoBlockLeaveNoLogsBehind(t *testing.T) {
 	}
 	if logs := len(*open(t, fs).sealed.Load()); logs > 10 {
 		t.Fatalf("50 starts have left %d logs", logs)
+	}
+}
+
+// Logs are pruned by their blocks' heights, so an older one may outlast the log of a pardon.
+func TestAPardonOutranksTheMarkInAnOlderLogOnceItsOwnIsPruned(t *testing.T) {
+	fs := vfs.NewMem()
+	s, pardoned := open(t, fs), put(1000, 0, 40<<10)
+	pardoned.Parts |= Invalid
+	must(t, s.Commit(&Batch{Puts: []Put{pardoned}}), s.Compact(Retention{}), s.Commit(&Batch{Pardons: []chain.Ref{pardoned.Header.Ref()}}))
+	log := s.logs.join(s.active.segment.name())
+	fill(t, s, 60, 1, func(height uint64) Retention { return Retention{From: height} })
+	must(t, s.Close(), fs.Remove(s.logs.join(pageName(0))))
+	if _, err := fs.Stat(log); err == nil {
+		t.Fatal("the pardon's log was not pruned")
+	}
+	if parts := held(t, open(t, fs), pardoned); parts != Whole {
+		t.Fatalf("the block has the parts %b", parts)
+	}
+}
+
+func TestALogWithNoBlockStaysUntilAnotherHasTheProgress(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	for start := range uint64(maxBareLogs + 4) {
+		var cuts []*vfs.MemFS
+		s := open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if start > 0 && (op.Kind == errorfs.OpRename || op.Kind == errorfs.OpRemove) {
+				cuts = append(cuts, fs.CrashClone(vfs.CrashCloneCfg{}), killed(fs))
+			}
+			return nil
+		})))
+		for _, cut := range append(cuts, killed(fs)) {
+			for _, lost := range []string{lockName, manifestName} {
+				left := killed(cut)
+				must(t, left.RemoveAll(s.logs.join(lost)))
+				again := open(t, left)
+				if again.Progress().Scrubbed != start || lost == lockName && again.FoundDamage() {
+					t.Fatalf("start %d, without %s, has the progress of %d; damage found: %t", start, lost, again.Progress().Scrubbed, again.FoundDamage())
+				}
+			}
+		}
+		must(t, s.Commit(&Batch{Progress: &Progress{Scrubbed: start + 1}}))
+		if start%2 == 0 {
+			must(t, s.Close())
+		}
+		fs = killed(fs)
 	}
 }
