@@ -12,7 +12,7 @@ The replay listed the log at its full length, and noted no lost heights, so late
 
 ## Fix
 
-The manifest lists such a log only up to its first damage. Each start already looks for sound records beyond a log's listed length.
+The manifest lists such a log only up to its first damage. Each start already looks for sound records beyond a log's listed length. If more than one batch lies there, it now looks for final blocks too.
 
 ## Test
 
@@ -21,4 +21,4 @@ The manifest lists such a log only up to its first damage. Each start already lo
 ## Cost
 
 Each start reads the frames of the rest of that log, until it is pruned. If that rest is later cut off too, a read or the scrub finds that, and not the start.
-If it holds a block that is discarded and above the applied final one, a start lists the whole log again, and a copy that is put back after that needs `tessel db check --repair`.
+If it holds a block that has been discarded, a start lists the whole log again, and a copy that is put back after that needs `tessel db check --repair`.

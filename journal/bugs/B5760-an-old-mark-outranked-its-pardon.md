@@ -9,12 +9,12 @@ A node would then reject a valid block until the next `tessel db check --repair`
 
 ## Cause
 
-Pruning moved a pardon to a file of kept records, and a damaged page is rebuilt from those files first and the logs second. That order is right only if every older log has been pruned too.
+Pruning moved a pardon to a file of kept records, and a damaged page was rebuilt from those files first and the logs second. That order is right only if every older log has been pruned too.
 But logs are pruned by their blocks' heights, and one may be put back. So the log with the mark could outlast the log with the pardon.
 
 ## Fix
 
-Pruning moves a pardon to the newest log. The opposite case is left, since it does no harm: if a pardon outranks a later mark, the block is judged again.
+Pruning moves a pardon to the newest log. [B5761](B5761-an-old-deletion-undid-a-later-save.md) has since mended most of the order too. The opposite case is left, since it does no harm: if a pardon outranks a later mark, the block is judged again.
 
 ## Test
 

@@ -959,6 +959,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5607](B5607-a-thin-newcomer-drops-chunks-of-state.md) | A new node with a checkpoint, on a thin link, throws away whole chunks of state | open |
 | [B5608](B5608-junk-prolongs-a-refusal.md) | A peer that sends junk for a withheld chain prolongs a refusal | partly open |
 | [B5760](B5760-an-old-mark-outranked-its-pardon.md) | A block that a repair had pardoned was invalid again once its page of the index was rebuilt | fixed |
+| [B5761](B5761-an-old-deletion-undid-a-later-save.md) | Headers were lost after `tessel db unwind`, pruning and a kill | fixed |
 | [B5860](B5860-a-proof-excused-old-finality.md) | A proof, or an ancestor's date, kept a node fresh past `maxFinalAge` | fixed |
 | [B5861](B5861-a-stuck-source-took-blocks-back.md) | A member whose source was stuck on an old, longer branch unwound the group's blocks | fixed |
 | [B5862](B5862-a-funded-sender-was-rejected.md) | A wallet that had the receipt of its funding was rejected for lack of funds | fixed |

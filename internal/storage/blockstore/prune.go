@@ -233,7 +233,7 @@ func (s *Store) evacuate(seg segment, keep Retention) error {
 			return nil // whoever reads it next will find it gone
 		case r.kind.isPayload() && !keep.Slice.Has(r.height):
 			forNow = append(forNow, r)
-		case r.kind == kindPardon: // a page is built from the kept files first, and the mark may still be in a log
+		case r.kind == kindPardon: // the mark may still be in a log that counts as later than the kept file
 			forNow = append(forNow, r)
 		default:
 			forever = append(forever, r)

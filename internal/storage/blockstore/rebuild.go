@@ -70,6 +70,16 @@ func (x *index) restore(number uint64) error {
 	return nil
 }
 
+// hasSourceOf reports whether a record is a kept copy of one that is still in a log. A crash may have torn the copy.
+func (p *page) hasSourceOf(r *record) bool {
+	i, found := p.find(r.height, r.id)
+	if !found || r.kind >= kindInvalid || r.place.segment&keptBit == 0 {
+		return false
+	}
+	source := p.slots[i].places[r.kind].segment
+	return source != 0 && source&keptBit == 0
+}
+
 // rebuildPage reads a page's records from the segments.
 func (s *Store) rebuildPage(number uint64) (*page, error) {
 	names, err := s.logs.fs.List(s.logs.path)
@@ -97,7 +107,9 @@ func (s *Store) rebuildPage(number uint64) (*page, error) {
 		err := s.scanForIndex(seg, func(r record, _ bool) error {
 			if r.kind == kindCommit {
 				for i := range batch {
-					p.note(&batch[i])
+					if !p.hasSourceOf(&batch[i]) {
+						p.note(&batch[i])
+					}
 				}
 				batch = batch[:0]
 			} else if r.height/pageHeights == number {

@@ -176,15 +176,22 @@ func (s *Store) readManifest(names []string) (m manifest, err error) {
 	return m, json.Unmarshal(data, &m)
 }
 
-// segmentsIn lists segments so that a later copy of a record comes after an
-// earlier one that may be damaged.
+// segmentsIn lists segments in the order in which their records count, so that a later copy of a record comes after an earlier
+// one that may be damaged, and after an earlier discard. A file of kept records is numbered just after the log that was active
+// when it was made. It comes before that log, and so before every commit that its copies may not know of.
 func segmentsIn(names []string) (segments []segment) {
 	for _, name := range names {
 		if seg, ok := parseSegment(name); ok {
 			segments = append(segments, seg)
 		}
 	}
-	slices.SortFunc(segments, func(a, b segment) int { return cmp.Compare(a^keptBit, b^keptBit) })
+	rank := func(s segment) int64 {
+		if s&keptBit != 0 {
+			return 2*int64(s&^keptBit-1) - 1
+		}
+		return 2 * int64(s)
+	}
+	slices.SortFunc(segments, func(a, b segment) int { return cmp.Compare(rank(a), rank(b)) })
 	return segments
 }
 

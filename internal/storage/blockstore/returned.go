@@ -46,11 +46,28 @@ func (s *Store) findReturned(m manifest, unlisted []segment) (returned []segment
 		if slices.ContainsFunc(lost, func(number uint64) bool { return !listed.Pages.lacks(number) }) {
 			from = 0
 		}
-		if err := look(listed, from, missed); err != nil {
+		wanted := missed
+		if listed.Segment&keptBit == 0 && s.logs.batchesFrom(listed.Segment, listed.Bytes) > 1 { // it is listed only up to some damage
+			wanted = kept
+		}
+		if err := look(listed, from, wanted); err != nil {
 			return nil, err
 		}
 	}
 	return returned, nil
+}
+
+// batchesFrom counts the batches that end after an offset of a segment, as far as it can be read.
+func (l *logs) batchesFrom(seg segment, from uint32) (count int) {
+	if size, _ := l.size(seg); size > from { // holdsUnindexed will meet any error again
+		_, _ = l.scanFrom(seg, from, func(r record, _ bool) error {
+			if r.kind == kindCommit {
+				count++
+			}
+			return nil
+		})
+	}
+	return count
 }
 
 // isLeftOver reports whether an unlisted segment that the node does not want was about to be deleted at a crash.
@@ -62,7 +79,7 @@ func (s *Store) isLeftOver(m manifest, seg segment) bool {
 	return false
 }
 
-// summaries describes every segment that a manifest lists, in the order of segmentsIn.
+// summaries describes every segment that a manifest lists.
 func (m manifest) summaries() (all []summary) {
 	for _, seg := range slices.Sorted(maps.Keys(m.Kept)) {
 		all = append(all, summary{Segment: seg, Bytes: m.Kept[seg].Scanned, Pages: m.Kept[seg].Pages})

@@ -3,6 +3,7 @@ package blockstore
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -129,6 +130,7 @@ func TestASoundCopyOfALogWhoseReplayMetABadSectorIsUsedAgain(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs)
 	puts, file := fill(t, s, 10, 1, keepAll), s.active.segment.name()
+	must(t, s.Commit(&Batch{Progress: &Progress{Applied: 7}}))
 	fs = killed(fs)
 	d := dir{fs: fs, path: s.logs.path}
 	sound, err := d.read(file)
@@ -192,4 +194,39 @@ func TestALogWithNoBlockStaysUntilAnotherHasTheProgress(t *testing.T) {
 		}
 		fs = killed(fs)
 	}
+}
+
+// That is what `tessel db unwind` leaves, in a log that is never pruned as it has no payload.
+func TestAnOldDiscardDoesNotUndoABlockThatWasSavedAgainAndPruned(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs)
+	first := fill(t, s, 1, 1, keepAll)[0]
+	must(t, s.Close())
+	s = open(t, fs)
+	must(t, s.Commit(&Batch{Discards: []chain.Ref{first.Header.Ref()}}), s.Close())
+	s = open(t, fs)
+	fill(t, s, 60, 1, func(height uint64) Retention { return Retention{From: height} })
+	must(t, s.Close())
+	for _, lost := range []string{pageName(0), manifestName} {
+		must(t, fs.Remove(s.logs.join(lost)))
+		s = open(t, fs)
+		if parts := held(t, s, first); parts != Header {
+			t.Errorf("without %s the block has the parts %b", lost, parts)
+		}
+		must(t, s.Close())
+	}
+}
+
+func TestARebuiltPagePrefersALogToACopyThatACrashHasTorn(t *testing.T) {
+	w := watchUpkeep(t)
+	puts := fill(t, w.Store, 80, 1, keepAll)
+	var cut *vfs.MemFS
+	must(t, w.compact(Retention{From: 80}, func(op errorfs.Op, _ bool) {
+		if cut == nil && op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".kept") {
+			cut = killed(w.disk)
+			bytesOf(t, cut, op.Path)[int(identityBytes)+frameBytes]++
+		}
+	}))
+	must(t, cut.Remove(w.logs.join(pageName(0))))
+	wantAll(t, cut, puts, 0)
 }

@@ -126,6 +126,7 @@ func (s *Store) save(c checkpoint) error {
 // reportUnsealed is for a crash that came after a commit to a new segment, and before its checkpoint. Neither the manifest
 // nor the head record then has the length of the segment before, but that must end as seal leaves it.
 func (s *Store) reportUnsealed(m manifest, segments []segment, end place) error {
+	segments = slices.DeleteFunc(slices.Clone(segments), func(seg segment) bool { return seg&keptBit != 0 })
 	i := slices.Index(segments, m.Next)
 	if !m.Active || i < 0 || slices.Index(segments, end.segment) != i+1 {
 		return nil
