@@ -35,7 +35,6 @@ type speculator struct {
 
 	base       chain.Ref // the state's block at the last pass
 	spentBytes int       // given to the state at base
-	running    bool      // the state's job is a pass
 }
 
 // attempt is a sequencer's attempt to build a child of a block.
@@ -76,8 +75,7 @@ func (a *Applier) startSpeculation() bool {
 	id := attempt.id
 	p := a.speculator.take(attempt)
 	cost := machine.Cost{StateWrites: p.writes + passWrites}
-	a.speculator.running = true
-	a.loop.DoState(cost, func() { a.state.Speculate(id, p.runs...) }, func() { a.speculator.running = false })
+	a.loop.DoState(cost, func() { a.state.Speculate(id, p.runs...) }, func() {})
 	return true
 }
 
