@@ -25,7 +25,7 @@ A first fix counted only the bytes of the awaited chain, in chunks or answers. A
 | The first fix, of 10 each | 4 and 4 | 2 and 8 | 0 and 4 | none |
 | This rule, of 16 each | 0 and 2 | none | none | none, from 250 to 5,000 |
 
-On real processes the tester's script had no wrong answer in 177, at each of 0.15, 0.6 and 1.2 Mbit/s (one run each).
+Since then `DownBusy` must hold at two looks in a row, and none of 120 more draws from 100 to 1,200 kbit/s lapsed. Before that, on real processes, the tester's script had no wrong answer in 177, at each of 0.15, 0.6 and 1.2 Mbit/s (one run each).
 
 | Considered | Outcome |
 |---|---|

@@ -14,8 +14,9 @@ const (
 
 // observeLink takes in what the transport knows of the link.
 func (f *Fetcher) observeLink(now time.Time) {
-	since, link := f.inflow.seenAt, f.env.Link()
-	if f.inflow.observe(now, link); link.DownBusy || link.DownClogged {
+	since, wasBusy, link := f.inflow.seenAt, f.inflow.link.DownBusy, f.env.Link()
+	// Any link is busy for a moment as a block comes, which is also when the fetcher looks.
+	if f.inflow.observe(now, link); (wasBusy && link.DownBusy) || link.DownClogged {
 		f.heldUp(later(since, now.Add(-fullFor)), fullFor)
 	}
 }
