@@ -65,6 +65,7 @@ func (n *Node) reviewCrowding(now time.Duration) {
 		return
 	}
 	c.reviewAt = now + crowdingEvery
+	n.reviewChoked(now)
 	fade := time.Duration(crowdingFade)
 	if !n.hasUDP {
 		fade = tunnelledFade

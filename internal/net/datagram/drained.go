@@ -57,7 +57,7 @@ func (u *uplink) lowerToDrained(now time.Duration, l *Link, queue time.Duration)
 	if u.Measured(now) {
 		d.former, d.loweredBy = 0, 0 // chunks have told more
 	}
-	if l.out.trail.ElsewhereSince(now - drainedPeriod) {
+	if l.out.trail.ElsewhereSince(now-drainedPeriod) || l.isBeyondChoke(now) {
 		// Askers that come one after another cannot be told from a thin uplink until their runs overlap.
 		if d.loweredBy.Remove(l.id); d.loweredBy == 0 {
 			u.Raise(d.former)
