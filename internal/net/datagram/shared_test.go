@@ -3,8 +3,6 @@ package datagram
 import (
 	"testing"
 	"time"
-
-	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
 // sharedHub has two near peers. Its other peers are far, and those that are delayed meet a queue that others keep.
@@ -102,7 +100,6 @@ func TestAFewDialledLiarsCannotInventASharedLinkBetweenBlocks(t *testing.T) {
 }
 
 func TestASharedLinkThatWasBrieflyFullIsSoonUsedAgain(t *testing.T) {
-	testmark.KnownBug(t, "B5203")
 	h := sharedHub(t, func(h *hub) []*end { return h.honest[2:] })
 	if h.node.Measured(h.now).FullBeyond == 0 {
 		t.Fatal("the link was not found full")
