@@ -151,6 +151,7 @@ const (
 	// Losing everything beyond chanceLoss counts as a queue of lossToll.
 	lossToll   = time.Second
 	chanceLoss = 0.1
+	plainLoss  = 2 * chanceLoss
 	heavyLoss  = 3 * chanceLoss
 	// The link is judged by at least leastWitnesses far peers against the leastNear nearest.
 	leastWitnesses = 2
@@ -158,7 +159,7 @@ const (
 	// A site is crowded from a delay of crowdedDelay, and full from fullDelay.
 	crowdedDelay = 30 * time.Millisecond
 	fullDelay    = 2 * crowdedDelay
-	// A late node without UDP whose near peers say so assumes at least hearsayDelay.
+	// A late node whose near peers say so assumes at least hearsayDelay, if it has no UDP or only far paths lose over plainLoss.
 	hearsayDelay = 3 * fullDelay
 	// A node and its mates, counted up to maxMates, then begin about importsPerPlan between them.
 	importsPerPlan = 1.5
@@ -359,9 +360,13 @@ const (
 	swappingTime = time.Minute
 	// It announces each header to overloadedAnnounces peers. The others hear of it from those, or in offers.
 	overloadedAnnounces = 1
+	// Its upkeep shrinks as behind a queue of overloadedCrowding, which is to a fifth.
+	overloadedCrowding = 200 * time.Millisecond
 	// It deals again once that would take under resumeShare of its uplink, as a mean over demandTime.
 	resumeShare = 0.9
 	demandTime  = 10 * time.Second
+	// Answers can make the uplink seem answersOverstate times as wide, or a little more.
+	answersOverstate = 1.25
 	// With ampleCopies times that room, as after a wrong estimate, its blocks are served like any others meanwhile.
 	ampleCopies = 4
 	// Its peers must by then have fetched all but the blocks of the last caughtUpTime, which is above their wait for the relay.

@@ -58,7 +58,13 @@ func (m *mesh) blockToll(p *peer, behind bool) time.Duration {
 }
 
 // pullToll is the mean wait before a pull from a peer.
+//
+// A site whose link overflows mostly lacks only a few chunks of a segment. If all its nodes waited, some would fetch the
+// whole block in the end, and those copies keep the link overflowing. So the widest uplink pulls at once, and feeds the rest.
 func (m *mesh) pullToll(p *peer) time.Duration {
+	if s := &m.site; s.wider == 0 && !s.blind && s.overflows(m.isLate()) {
+		return 0
+	}
 	return 2*m.pathToll(p) + scale(m.site.waitFor(m.site.delay), m.site.farness(p))
 }
 

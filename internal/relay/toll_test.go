@@ -117,3 +117,49 @@ func TestANodeWithoutUDPPaysATollOnlyAmongSeveralNeighbours(t *testing.T) {
 		}
 	}
 }
+
+func TestThinUplinksBeyondASharedLinkDoNotExplainItsLosses(t *testing.T) {
+	n := newWorld(t).newNode()
+	far, near := n.suppliers(12, 20*ms), n.suppliers(6, 300*ms)
+	for _, p := range far {
+		p.peer.RTT, p.peer.Queue, p.peer.Loss = 60*ms, 10*ms, 0.5
+		p.offer.UploadKbps, p.offer.Load = 2000, 100
+	}
+	for _, p := range near {
+		p.peer.RTT, p.peer.Queue = 2*ms, ms
+	}
+	n.settle(slices.Concat(far, near)...)
+	if n.Toll(far[0].peer, false) == 0 && n.SiteQueue() == 0 {
+		t.Error("it sees no shared link")
+	}
+}
+
+func TestBehindALinkThatOverflowsOnlyTheWidestUplinkPullsAcrossIt(t *testing.T) {
+	var pulls []int
+	for wider := range 2 {
+		n, far, near := behindAFullLink(t, 64)
+		for _, p := range far {
+			p.peer.Loss = 0.5
+		}
+		for _, p := range near[:wider] {
+			p.offer.UploadKbps *= 2
+		}
+		n.settle(slices.Concat(far, near)...)
+		for _, p := range slices.Concat(far, near) {
+			p.ignoresPulls = true
+		}
+		asked := func() (count int) {
+			for _, p := range far {
+				count += len(heardOf[*wire.Pull](p))
+			}
+			return count
+		}
+		before := asked()
+		near[0].announce(n.w.sign(40_000)) // which does not come
+		n.w.run(3 * time.Second)
+		pulls = append(pulls, asked()-before)
+	}
+	if pulls[0] < 8 || pulls[1] > 2 {
+		t.Errorf("with no wider neighbour and with one it sent %v pulls across the link", pulls)
+	}
+}

@@ -2,6 +2,7 @@ package steady_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tessel-network/tessel/internal/util/testmark"
@@ -70,20 +71,27 @@ func TestNodesReachTheTipAndStayThereInACrowdedSite(t *testing.T) {
 	thinCases(t, "crowded-site")
 }
 
-// The bound above allows a site that is never live, as it is not in half of all draws or more. This fails if no draw of eight is in time.
-// Each takes minutes of CPU, so the one that was last in time comes first.
+// The bound above allows a site that is never live. This fails if none of three further draws is in time.
+// Each takes minutes of CPU, so they run side by side.
 func TestACrowdedSiteReachesTheTipInTimeInSomeDraws(t *testing.T) {
 	testmark.Long(t)
-	s := scenarioAt(t, "../../scenarios/thin/crowded-site.yaml")
-	for _, take := range []uint64{3, 0, 1, 2, 4, 5, 6, 7} {
-		run := simulateTake(t, s.Plan(1), take)
-		onlyStalls(t, run)
-		verdict := steady.End(run)
-		if t.Log(take, verdict); (shortfall{meanLag: 10, worstLag: 60, refusing: 25}).allows(verdict) {
-			return
+	var inTime atomic.Bool
+	t.Run("take", func(t *testing.T) {
+		for take := uint64(1); take <= 3; take++ {
+			t.Run(fmt.Sprint(take), func(t *testing.T) {
+				t.Parallel()
+				run := simulateTake(t, scenarioAt(t, "../../scenarios/thin/crowded-site.yaml").Plan(1), take)
+				onlyStalls(t, run)
+				verdict := steady.End(run)
+				if t.Log(verdict); (shortfall{meanLag: 10, worstLag: 60, refusing: 25}).allows(verdict) {
+					inTime.Store(true)
+				}
+			})
 		}
+	})
+	if !inTime.Load() {
+		t.Error("it was late in every draw")
 	}
-	t.Error("it was late in every draw")
 }
 
 func TestNodesReachTheTipAndStayThereWithTheSequencerInASite(t *testing.T) {

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessel-network/tessel/chain"
@@ -48,6 +49,12 @@ func (r *round) spares(s *supplier, h *chain.Header) bool {
 	each, t := r.tollOn(s), &r.toll
 	if each == 0 || r.inTurn {
 		return false
+	}
+	// Each flow keeps its share of a link that overflows, so a node has one at a time.
+	if slices.ContainsFunc(r.requests, func(q *request) bool {
+		return len(q.needs) > 0 && !q.cancelled && q.supplier != s && r.tollOn(q.supplier) > 0
+	}) {
+		return true
 	}
 	if t.since.IsZero() || r.now.Sub(t.seenAt) > backlogTime {
 		t.since, t.luck = r.now, 2*r.env.Rand().Float64()

@@ -118,3 +118,21 @@ func TestAnAnswerThatCrawlsInItsTurnIsNotWithdrawn(t *testing.T) {
 		t.Errorf("its head is at %d", w.n.stages.Head().Height)
 	}
 }
+
+func TestANodeAsksOnePeerAtATimeAcrossAFullLink(t *testing.T) {
+	w, _ := beyondAFullLink(t, 6)
+	w.n.toll = 10 * time.Millisecond // as for the widest uplink of its site
+	asked := make(map[int]bool)
+	for i, p := range w.peers {
+		withhold(p)
+		p.heard = func(_ *machine.Peer, m wire.Message) {
+			if m.Kind() == wire.KindGetPayloads {
+				asked[i] = true
+			}
+		}
+	}
+	w.interval = 100 * time.Millisecond
+	if w.pass(1500 * time.Millisecond); len(asked) != 1 {
+		t.Errorf("it asked %d peers", len(asked))
+	}
+}
