@@ -10,7 +10,7 @@ import (
 
 // In two minutes the supplier could send 150 of the old blocks. The newcomers' subscriptions alone would take more than it has.
 func TestNewcomersBehindOneCappedSupplierSpendItsUploadOnBlocksThatTheyCanUse(t *testing.T) {
-	testmark.KnownBug(t, "B4036")
+	testmark.Slow(t)
 	a := newArena(t, 1, 76_000, twoNodes+"  - {name: supplier, subnets: own, upload_limit: 0.8Mbit}\n  - {name: new, count: 6, subnets: own}\n")
 	publisher, supplier := a.one("publisher"), a.one("supplier")
 	publisher.start(0, nil)

@@ -4,7 +4,11 @@ import (
 	"time"
 
 	"github.com/tessel-network/tessel/internal/util/tokenbucket"
+	"github.com/tessel-network/tessel/segment"
 )
+
+// fewPeers are too few for trees to find other ways.
+const fewPeers = 3
 
 // affords reports whether a budget has anything left. Moves and asks are charged their messages, and repairs are charged the asks
 // and the chunks that come twice. So lateness adds only a fixed share to the load that may be its cause.
@@ -43,8 +47,28 @@ func (r *Relay) Strained() bool {
 	return !kept && !delayed
 }
 
+// Short reports that the relay has failed, and that the node's few peers offer too few stripes to make up a segment.
+// Those that it took would only be in the way of the answers. With more peers, offers grow as the trees do.
+func (r *Relay) Short() bool {
+	if !r.mesh.missed || len(r.peers) == 0 || len(r.peers) > fewPeers || r.uplink.publishing() {
+		return false
+	}
+	offered := r.mesh.subscribed()
+	for _, p := range r.peers {
+		if p.parent.offer == nil {
+			return false
+		}
+		offered += int(p.parent.offer.Spare)
+	}
+	return offered < segment.Needed
+}
+
 // SiteQueue is the congestion at a link that the node shares with its nearest peers, or zero.
+// An overloaded publisher's uplink counts as one, since the whole network waits for what its upkeep takes of that.
 func (r *Relay) SiteQueue() time.Duration {
+	if r.Undealt() > 0 {
+		return overloadedCrowding
+	}
 	if r.mesh.site.overflows(r.mesh.isLate()) {
 		return r.mesh.site.delay - crowdedDelay
 	}

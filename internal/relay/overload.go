@@ -20,6 +20,8 @@ import (
 type overload struct {
 	since   uint64 // the height of the first block that was not dealt, or zero while blocks are
 	verdict backoff.Verdict
+	beganAt time.Time
+	upThen  float64 // the uplink's estimate at that time
 	endedAt time.Time
 
 	dealing meter   // the bytes that dealing takes, or would take
@@ -72,7 +74,7 @@ func (w *window) deal(pt *part, s *segment.Segment) {
 // Those are dealt first, since answers would have to wait behind all later ones.
 func (w *window) resumeDealing() {
 	o, now := &w.uplink.publisher.overload, w.env.Now()
-	if o.verdict.Stands(tokenbucket.At(now)) || o.demand >= resumeShare*w.env.Link().Up {
+	if o.verdict.Stands(tokenbucket.At(now)) || o.demand >= resumeShare*o.believedUp(now, w.env.Link().Up) {
 		return
 	}
 	unsent := slices.DeleteFunc(slices.Clone(w.attempts), func(a *attempt) bool {
@@ -103,6 +105,15 @@ func (w *window) resumeDealing() {
 	}
 }
 
+// believedUp doubts what the estimate has gained since chunks last measured the uplink. Answers overstate
+// it, and a return to dealing that fails stops every node for seconds.
+func (o *overload) believedUp(now time.Time, up float64) float64 {
+	if now.Sub(o.beganAt) > overloadMemory.Longest {
+		return up
+	}
+	return max(min(up, o.upThen), up/answersOverstate)
+}
+
 // dealtBytes is what the roots of a segment are sent.
 func (pb *publisher) dealtBytes(m *segment.Manifest) float64 {
 	if pb.wholes && m.IsSmall() {
@@ -115,7 +126,7 @@ func (pb *publisher) dealtBytes(m *segment.Manifest) float64 {
 func (pb *publisher) reviewOverload(queue time.Duration, height uint64) {
 	o, now := &pb.overload, pb.env.Now()
 	if o.keepsGrowing(now, queue) || pb.starvesBacklog() {
-		o.since = height
+		o.since, o.beganAt, o.upThen = height, now, pb.env.Link().Up
 		o.verdict.Reach(tokenbucket.At(now), overloadMemory)
 		pb.log.Warn("the uplink of this node, which publishes the blocks, is too thin to relay them, so every node fetches them and is late",
 			"bytes_a_second", int(pb.env.Link().Up), "needed_bytes_a_second", int(o.demand/resumeShare))

@@ -100,7 +100,7 @@ func TestNodesReturnToTheTipAfterTheirPublisherWasSqueezed(t *testing.T) {
 }
 
 func TestACongestedRegionDoesNotHoldUpThePublishersNeighbours(t *testing.T) {
-	testmark.KnownBug(t, "B5208")
+	testmark.Long(t)
 	run := simulateAny(t, scenarioAt(t, "../../scenarios/stalls/congested-region.yaml").Plan(1))
 	if verdict := judgeGroup(run, "near", steady.Grace, 100*time.Second); !verdict.Passed() {
 		t.Error(verdict)
@@ -108,7 +108,7 @@ func TestACongestedRegionDoesNotHoldUpThePublishersNeighbours(t *testing.T) {
 }
 
 func TestPeersWithThinUplinksDoNotHoldBackAnOverloadedPublishersOthers(t *testing.T) {
-	testmark.KnownBug(t, "B5209")
+	testmark.Long(t)
 	const from, to = 60 * time.Second, 160 * time.Second
 	run := simulateAny(t, scenarioAt(t, "../../scenarios/stalls/thin-carriers.yaml").Plan(1))
 	for _, n := range judgeGroup(run, "wide", from, to) {
@@ -119,7 +119,7 @@ func TestPeersWithThinUplinksDoNotHoldBackAnOverloadedPublishersOthers(t *testin
 }
 
 func TestANodeWhoseOnlyPeerIsAPublisherWithRoomStaysAtTheTip(t *testing.T) {
-	testmark.KnownBug(t, "B5210")
+	testmark.Long(t)
 	for seed := range uint64(3) {
 		run := simulateAny(t, scenarioAt(t, "../../scenarios/stalls/pinned-to-the-publisher.yaml").Plan(1+seed))
 		if verdict := judgeGroup(run, "leaf", 40*time.Second, 140*time.Second); !verdict.Passed() {

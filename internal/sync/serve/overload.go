@@ -17,12 +17,17 @@ const (
 	// Later copies have no precedence either. So peers that swallow blocks delay each by three times that.
 	heldCopies = 3
 	passOnTime = 15 * time.Second
+	// A copy crawls if it has not left crawlTime after it was overdue.
+	crawlTime = time.Second
 	// Answers fill the uplink if they take fillingShare of it over outflowPeriod, in which a flow gets up to speed.
 	fillingShare  = 0.5
 	outflowPeriod = 500 * time.Millisecond
 	// One peer is sent first copies for tenure, and then another. One flow keeps the link fuller
 	// than several that each start anew, but a peer that got them all could not pass them on in time.
 	tenure = 2 * time.Second
+	// A peer with under carrierShare of this node's uplink is sent first copies only if no wider one has taken any for carrierWait.
+	carrierShare = 0.5
+	carrierWait  = unaskedTime / 2
 	// refusalBytes is about what one takes on the link, with the acknowledgement of its request.
 	refusalBytes = 300
 	// unaskedTime is above the longest rest of a peer that has been refused.
@@ -35,7 +40,8 @@ const (
 type copies struct {
 	count     int
 	leftAt    time.Time // when the last should have left
-	heldUntil time.Time
+	overdueAt time.Time // and when it should have on a link that others share
+	carrier   *client   // that was sent it
 }
 
 // HasServed reports that a recent block which the relay did not deal has left for a peer. It also holds once none
@@ -55,13 +61,24 @@ func (s *Server) copiesOf(j *job) copies {
 	return s.copies[j.request.(*wire.GetPayloads).Wants[0].Block]
 }
 
+// isHeld reports that the last copy of a block is left to its peer to pass on. One whose connection has ended may never
+// arrive. One whose flow crawls is repeated too, unless the uplink is far behind with first copies, and has no room for that.
+func (s *Server) isHeld(j *job, now time.Time) bool {
+	k := s.copiesOf(j)
+	if k.carrier == nil || k.carrier.gone || now.Sub(k.overdueAt) >= passOnTime {
+		return false
+	}
+	crawls := now.Sub(k.overdueAt) > crawlTime && k.carrier.unsent > 0 && !k.carrier.answeredAt.After(k.overdueAt)
+	return !crawls || s.chain.Head().Height+j.lowest >= 2*s.carried.next
+}
+
 // refuseUndealt refuses the requests for blocks that another peer has not yet had time to pass on,
 // and those that have waited long behind other peers' answers.
 func (s *Server) refuseUndealt(now time.Time) {
 	for _, c := range s.clients {
 		for len(c.queue) > 0 && s.isUndealt(c.queue[0]) {
 			j, busy := c.queue[0], c == s.carried.by || c.unsent > 0 || len(c.reading) > 0
-			if !now.Before(s.copiesOf(j).heldUntil) && (busy || now.Sub(j.at) <= fullWait) {
+			if !s.isHeld(j, now) && !s.hasBetterCarrier(c, j, now) && (busy || now.Sub(j.at) <= fullWait) {
 				break
 			}
 			s.counters.Busy++
@@ -69,6 +86,17 @@ func (s *Server) refuseUndealt(now time.Time) {
 			s.env.Send(c.peer, &wire.Refusal{ID: s.dequeue(c, 0).id, Why: wire.Busy, RetryMs: uint32(retry.Milliseconds()), Fresh: s.carried.next})
 		}
 	}
+}
+
+// carriesSlowly reports that a peer, by its word, would need far longer to pass a block on than to get it.
+func (s *Server) carriesSlowly(c *client) bool {
+	return s.config.UplinkOf(c.peer) < carrierShare*s.env.Link().Up
+}
+
+// hasBetterCarrier reports that a request is for a first copy, which a peer with a wider uplink is about to ask for.
+func (s *Server) hasBetterCarrier(c *client, j *job, now time.Time) bool {
+	k := s.carried
+	return k.by != nil && now.Sub(k.until) < carrierWait && s.goesByAge(j) && s.copiesOf(j).count == 0 && s.carriesSlowly(c) && !s.carriesSlowly(k.by)
 }
 
 // carried is where the first copies have been going.
@@ -117,6 +145,9 @@ func (s *Server) goesByAge(j *job) bool {
 func (s *Server) precedes(c, other *client, now time.Time) bool {
 	if own, others := c.queue[0].lowest, other.queue[0].lowest; own != others {
 		return own < others
+	}
+	if slow := s.carriesSlowly(c); slow != s.carriesSlowly(other) {
+		return !slow
 	}
 	if k := s.carried; now.Sub(k.since) < tenure && (c == k.by || other == k.by) {
 		return c == k.by
@@ -171,7 +202,7 @@ func (s *Server) noteCopies(c *client, j *job, answer wire.Message) {
 		if !want.Body || !want.Diff || known.count >= heldCopies || len(s.copies) >= 2*maxCopied {
 			continue
 		}
-		s.copies[want.Block] = copies{known.count + 1, leftAt, overdueAt.Add(passOnTime)}
+		s.copies[want.Block] = copies{known.count + 1, leftAt, overdueAt, c}
 		if known.count == 0 {
 			if s.carried.by != c {
 				s.carried.by, s.carried.since = c, now

@@ -104,3 +104,49 @@ func TestOldBlocksGetOnlyWhatAnOverloadedPublishersNewOnesLeave(t *testing.T) {
 		t.Errorf("%d new blocks have been sent, and %d old ones", b.answers(peers[1]), len(b.unread))
 	}
 }
+
+func TestAPeerWithAThinUplinkGetsAFirstCopyOnlyIfNoWiderOneTakesIt(t *testing.T) {
+	b, peers := overloaded(2)
+	wide, thin := peers[0], peers[1]
+	b.config.UplinkOf = func(p *machine.Peer) float64 {
+		if p == thin {
+			return blockBytes / 10
+		}
+		return blockBytes
+	}
+	b.askWhole(wide, undealt)
+	b.run(3 * time.Second)
+	b.askWhole(thin, undealt+1)
+	if b.run(time.Second); b.answers(thin) != 0 {
+		t.Error("it was sent a first copy just after the wider peer")
+	}
+	b.run(carrierWait)
+	b.askWhole(thin, undealt+1)
+	if b.run(time.Second); b.answers(thin) != 1 {
+		t.Error("it is still refused, though the wider peer asks for nothing")
+	}
+}
+
+func TestABlockIsNotHeldBackForAPeerThatHasLeft(t *testing.T) {
+	b, peers := overloaded(2)
+	b.askWhole(peers[0], undealt)
+	b.run(100 * time.Millisecond)
+	b.Left(peers[0])
+	b.askWhole(peers[1], undealt)
+	if b.run(time.Second); b.answers(peers[1]) != 1 {
+		t.Error("the next asker was not sent it")
+	}
+}
+
+func TestACopyThatCrawlsIsRepeatedOnlyIfFirstCopiesKeepUp(t *testing.T) {
+	for height, repeated := range map[uint64]bool{undealt: false, topHeight: true} {
+		b, peers := overloaded(2)
+		b.deaf = peers[0]
+		b.askWhole(b.deaf, height)
+		b.run(5 * time.Second)
+		b.askWhole(peers[1], height)
+		if b.run(time.Second); (b.answers(peers[1]) == 1) != repeated {
+			t.Errorf("with %d blocks unsent, the next asker got %d answers", topHeight-height, b.answers(peers[1]))
+		}
+	}
+}
