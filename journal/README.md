@@ -11,6 +11,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [sending-ahead.md](sending-ahead.md) | Segments that leave while their block commits: how they are encrypted, what that costs, and how they end the stall at a failover |
 | [trial-of-sending-ahead.md](trial-of-sending-ahead.md) | An independent trial of encrypted segments and of failovers: what they show, what old nodes pay, and five bugs |
 | [reorg-at-link-speed.md](reorg-at-link-speed.md) | Where a deep reorg wasted a full link, why late nodes sat on 29 chunks of 32, and the sum of leeches' pulls |
+| [sites-that-arrive.md](sites-that-arrive.md) | Why nodes behind a shared link stayed behind: two traces, the rules that cured them, and those that failed |
 | [overloaded-publisher.md](overloaded-publisher.md) | What a publisher does when its uplink is too thin: the sweep, the design, what failed, and where to go on |
 | [upload-cap.md](upload-cap.md) | Why `--upload-limit` caps everything, how the transport keeps it, and what it costs |
 | [new-publisher.md](new-publisher.md) | How a standby's blocks use the old trees, and what of that was not needed |

@@ -274,7 +274,7 @@ a flood of connections delays new honest ones, by 0.6 s when measured; and behin
 - **Feigned crowding.** Liars that are all the peers to which a node sends chunks or blocks, one of them dialled, can feign a queue as long as the round trip to its nearest honest peer, and so shrink its upkeep.
   With no honest peer, or if they feign a shared link, that goes down to a fifteenth. It loses no peer, but it may turn away most handshakes, and dial only once in 15 s until its tip has been stale for two minutes.
   Near liars that claim wider uplinks, beside far ones that feign losses, can put off a fetch from an untried honest peer for up to 105 s ([the journal](upkeep.md)).
-- **A false shared link.** Liars that are most of the far peers which a node dialled can report a queue, and so have it grant far peers no stripes for ten minutes, and longer each time. Those then fetch by request, which took up to 4 s when simulated.
+- **A false shared link.** Liars that are most of the far peers which a node dialled can report a queue, and so have it grant far peers no stripes for 15 s, and up to an hour if they keep on. Those then fetch by request, which took up to 4 s when simulated.
   If they are all of those peers, a far peer whose own path keeps a queue, or takes over 400 ms, may also get few answers and invitations in the first minute of a connection ([B290](bugs/B290-feigned-shared-link.md), [B326](bugs/B326-uninvited-on-a-bad-path.md)).
 - **A neighbour at the same address.** An honest node that shares an IP address with a liar inherits its doubt, and after three bans is refused as an inbound peer.
 - **A signed header that leads nowhere, for ten seconds.** A heavier header whose chain nobody has keeps a node `syncing` until the refusal lapses, after a start as at any other time. All such headers share those ten seconds, until finality has passed them.

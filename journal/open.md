@@ -51,11 +51,7 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B4281](bugs/B4281-site-of-ten-falls-behind.md) | With blocks of 500 KB, ten nodes behind a link of 5.5 times the chain's rate can go live, and then fall over 100 s behind together. A wider link should avoid it. | open | 5: P42 |
 | [B5201](bugs/B5201-upkeep-fills-a-very-thin-publisher.md) | A publisher with under about 700 kbit/s and ten blocks a second can leave nodes behind, even at 1.5 times the chain's rate. | open | 5: P42 |
 | [B5202](bugs/B5202-slow-return-after-an-overload.md) | After the publisher's uplink has been too thin, nodes can need a minute longer to reach the tip than the backlog takes on that link. | open | 5: P42 |
-| [B5203](bugs/B5203-brief-congestion-costs-ten-minutes.md) | After a few seconds of a full uplink at a site, a far node that only this site supplies can be 3 to 5 s behind for ten minutes. | open | 5: P42 |
 | [B5207](bugs/B5207-policed-udp-at-the-publisher.md) | If the sequencer's node may send less UDP than the chain needs, nodes move to TCP but keep falling up to a minute behind. Run it with `--no-udp`. | partly open | 5: P42 |
-| [B5208](bugs/B5208-congested-region-stops-the-publishers-neighbours.md) | If most of the publisher's peers are behind one link that carries less than the chain, the nodes that do not cross it fall up to a minute behind too. | open | 5: P42 |
-| [B5209](bugs/B5209-thin-uplinks-hold-back-an-overloaded-network.md) | If the publisher's uplink is too thin for the relay, its peers with very thin uplinks can all but stop the other nodes. | open | 5: P42 |
-| [B5210](bugs/B5210-only-peer-is-the-publisher.md) | A node that is pinned only to a publisher with three times the chain's rate is again and again up to 11 s behind, and refuses queries. Pin it to another node too. | open | 5: P42 |
 | [B5416](bugs/B5416-extra-blocks-keep-a-download-waiting.md) | On a tight disk a skip can pause for room that the node's own extra blocks take. It says so, and goes on once space is freed or the node is restarted. | open | 5: P41 |
 | [B5604](bugs/B5604-a-reorg-is-slow-where-cpu-is-short.md) | Nodes with little CPU to spare need up to a minute to follow a reorg of 20 full blocks, not 10 s, and a herd that rejoins through one needs up to two. | open | 5: P47 |
 | [B5606](bugs/B5606-one-honest-peer-stays-seconds-behind.md) | A node with one honest peer on a narrow path, and 60 liars, now and then stays 4 to 6 s behind after it has caught up. | open | 5: P42 |
@@ -75,7 +71,6 @@ A bare number is one of [the five promises](../README.md#what-it-promises). One 
 | [B3245](bugs/B3245-cut-copy-of-the-manifest.md) | If a state's newest `.pages` or `.mirror` file loses only its last few kilobytes, no log says so. They hold a spare copy of the manifest, of which three others remain, and the next checkpoint writes it again. | open | 2: P13 |
 | [B3930](bugs/B3930-reorg-below-a-synced-state.md) | After `--client-sync`, a reorg that goes over 64 blocks below the head that geth was given leaves it stuck, until its data is deleted. Reads are refused meanwhile. | open | docs/execution-clients.md |
 | [B3971](bugs/B3971-streamed-block-waits-for-two-leaders.md) | With streaming, if a leader and its successor are lost a second apart at the peak, a block can be about 3 s late at every node. Whole blocks, the default, stayed under 2 s. | open | results/simulated.md |
-| [B4036](bugs/B4036-newcomers-starve-behind-a-cap.md) | If their subscriptions to new blocks take all of the cap, little is left for the old blocks that they need first. | open | docs/operating.md |
 | [B5205](bugs/B5205-quiet-subscriber-passes-the-memory-bound.md) | At a full block every 100 ms, a subscriber that does not read can take the sequencer's own node past a small `--memory`. A hidden one is safe from strangers. | partly open | P50 |
 | [B5312](bugs/B5312-liars-that-name-a-record.md) | Its forged headers are excused for as long as it keeps dialling again, and a liar that the node dials can make `doctor` report `old-genesis`. No answer changes. | open | P51 |
 | [B5317](bugs/B5317-a-wrong-date-made-finality-old.md) | If the signer's clock is behind by more than `maxFinalAge`, every node is stale from when a misdated block is final until a rightly dated one is. So is a node whose own clock is that far ahead. Act on `signer-clock` and `wrong-clock`, which show first. | open | P70 |

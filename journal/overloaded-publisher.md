@@ -60,12 +60,20 @@ On a network that is not overloaded none of this acts. With it alone, the stream
 | Holding blocks back however wide the link | Liars lowered the estimate until the verdict fell, and then kept the first copies from nodes on an idle link |
 | Gating only the new blocks | A model, as a tester, had one reader of history keep the link full, and heads gained 15 of 75 blocks. Four newcomers also counted as a late network, and brought the overload about |
 
+## Later changes
+
+All are simulated, with blocks of 17.5 KB. [B5209](bugs/B5209-thin-uplinks-hold-back-an-overloaded-network.md) and [B5832](bugs/B5832-a-lost-first-copy-stops-every-node.md) changed who gets a first copy, and how long that holds a block back.
+
+| Change | Why | Before | After |
+|---|---|---|---|
+| Upkeep shrinks to a fifth during an overload | In the worst draws, proofs of freshness took 7% of the link | 68, 72 and 82% of what a link of 0.8 times could carry | 77, 78 and 82%; three more draws gave 75 to 80 |
+| For ten minutes, what the estimate has gained since the verdict is divided by 1.25 | Answers overstate the uplink by up to a third, and dealing resumed on that | Worst lag of 10.3 s at 1.5 times, in the one draw that resumed | 4.8 s |
+
 ## Where to go on
 
-- **B5209** comes first: honest peers with thin uplinks get first copies that they cannot pass on.
 - **Peers that keep their copies.** In a real overload they delay a block by up to three holds, and nothing is remembered against them. The publisher should prefer peers whose earlier copies were not asked for again. No test runs that attack on a whole network.
 - **B5202.** Whole blocks spread slowly among thin uplinks. For large segments, 32 stripes cost as little as an answer, so the trees could carry the backlog.
-- **B5208 and B5207** have one cause: a single estimate of the uplink stands for all paths. Any change there draws the simulated tests anew, of which the streamed `group-failover`, `thin/no-udp` and world 20159 are the nearest to their bounds.
-- **B5203**, **B5205** at a publisher, and **B5201**.
+- **B5207:** a single estimate of the uplink stands for both transports. Any change there draws the simulated tests anew, of which the streamed `group-failover`, `thin/no-udp` and world 20159 are the nearest to their bounds.
+- **B5205** at a publisher, and **B5201**.
 - `grace`, `isSwamped` and `replaceQueuedChunks` are special cases of this rule, and so may be the server's own pace under a cap. None has been taken out yet, and neither have the open bugs of thin links been run again one by one.
 - The commit "Add the sweep and the traces of an overloaded publisher", which was reverted at once, has the tools. In `lab/steady`, `TestSweep` prints the tables' cells, and `TestScen` runs the file in `SCEN` with `SEED`. `DBG=1` traces the link, the verdict and each copy. Its timers draw the run anew.

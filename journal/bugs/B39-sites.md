@@ -65,7 +65,7 @@ In a trace, 50 to 118 requests were still open across the link. Several nodes ra
 Left to try: they too keep only one, and begin it again once the link has cleared. A toll on at most 64 KB of a block had not cured it, and nor had one request across the link at a time.
 
 **`net/world-7712002`** was drawn by a model, as a tester, at `695a081f`. Of its 326 simulated nodes 66 ended not live, and five were stuck for good. A quarter of them share a link of 17 times the chain's rate, and its blocks come in runs of 625 KB.
-It was not traced, and is put here by likeness. It is too large for CI, where world 20159 and [B4281](B4281-site-of-ten-falls-behind.md)'s stand for it.
+Its site [did not see its link](B5831-large-blocks-hide-a-shared-link.md). [The journal](../sites-that-arrive.md) has that trace, the one of `crowded-site`, and the latest figures.
 
 ## Tests
 
@@ -106,7 +106,7 @@ In a run of 202 s, whose chances fell otherwise, the last node reached the tip 1
 
 ## Cost
 
-A node that has found a full shared link grants far peers no stripes for ten minutes, and for longer when it finds it again. In thin networks about one node in twenty believes that wrongly, with no harm seen. None does in `tip-4000` or `tip-home`, on 300 and 150 nodes.
+A node that has found a full shared link grants far peers no stripes [for a while](B5203-brief-congestion-costs-ten-minutes.md). In thin networks about one node in twenty believes that wrongly, with no harm seen. None does in `tip-4000` or `tip-home`, on 300 and 150 nodes.
 At a cold start more regions take themselves for sites for a while. In world 770097 that held one node to 1.5 Mbit/s for 25 s, and it was 36 s behind; no small test shows that. [The threat model](../attack-catalogue.md#what-is-not-defended) says what liars gain by these rules. No message or format has changed.
 
 ## Review

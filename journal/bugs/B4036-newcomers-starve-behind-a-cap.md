@@ -1,8 +1,6 @@
-# B4036. Newcomers behind one capped supplier hardly advance
+# B4036. Newcomers behind one capped supplier hardly advanced
 
-**Open.** If their subscriptions to new blocks take all of the cap, little is left for the old blocks that they need first.
-
-Kind: lesser. Promise: docs/operating.md.
+**Fixed.**
 
 ## How it showed
 
@@ -16,8 +14,8 @@ Why the cap does worse than the thin uplink was not traced.
 
 ## Fix
 
-None. The cap is below what the manual asks for six dependants, and the supplier's `doctor` has `low-upload-limit`.
+That of [B5210](B5210-only-peer-is-the-publisher.md): a node whose few peers offer too few stripes for a block takes none.
 
 ## Tests
 
-`TestNewcomersBehindOneCappedSupplierSpendItsUploadOnBlocksThatTheyCanUse` in `internal/core` is expected to fail.
+`TestNewcomersBehindOneCappedSupplierSpendItsUploadOnBlocksThatTheyCanUse` in `internal/core` failed without it. The real newcomers were not run again.

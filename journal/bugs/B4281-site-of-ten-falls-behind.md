@@ -13,6 +13,9 @@ That is more than [B39](B39-sites.md) tells operators to allow. With two minutes
 
 It was not traced to the end. One node's intake fell from about the chain's 450 KB/s to 17, while most samples of its suppliers showed loss, and its peers grew from 12 to 47. So the site seems to jam its own link as it tries to catch up.
 
+A later trace showed that most of its nodes never believe in the link. Only a quarter of their far peers are sending, and the idle ones show no loss. Over half of what crosses is on TCP, which shows none either.
+Judging by the far peers that send did not cure it, in two draws.
+
 That node also [won a trial of TCP falsely](B4074-a-thin-link-wins-a-trial-of-tcp.md), but that is not the cause. In three further draws, 51, 76 and 408 pairs were missing, and with no trials 452, 499 and 433.
 
 ## Fix

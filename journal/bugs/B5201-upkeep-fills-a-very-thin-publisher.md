@@ -11,7 +11,7 @@ Found by a model, as a developer, in the simulated sweep of [the overloaded publ
 ## Cause
 
 Each block costs the publisher more than its payload. In a trace with 12 peers it sent 30 kbit/s of announcements, 33 of certificates and 30 to 70 of proofs of freshness, before packet headers and reports.
-Certificates go to three peers each, whatever the link. Nodes that are behind keep asking for proofs.
+Certificates go to three peers each, whatever the link. Nodes that are behind keep asking for proofs. An overloaded publisher now gives those a fifth of its usual upkeep, which was not enough.
 
 ## Left to try
 

@@ -1,8 +1,6 @@
-# B5203. Six seconds of congestion at a site leave the nodes that it supplies behind for ten minutes
+# B5203. Six seconds of congestion at a site left the nodes that it supplies behind for ten minutes
 
-**Open.** After a few seconds of a full uplink at a site, a far node that only this site supplies can be 3 to 5 s behind for ten minutes.
-
-Kind: behind. Promise: 5: P42.
+**Fixed.**
 
 ## How it showed
 
@@ -10,17 +8,18 @@ Report `net/02`, found by a model, as a tester, on real processes. A data centre
 
 ## Cause
 
-The verdict that a shared link is full stops the exports that would show whether it still is (`datagram/shared.go`). It stands for ten minutes, and six times as long at each recurrence, however much later.
+The verdict that a shared link is full stops the exports that would show whether it still is (`datagram/shared.go`). It stood for ten minutes, and six times as long at each recurrence, however much later.
+Meanwhile the far node waited 4 s for each block, though its two peers offered it no stripe.
 
-## Tried
+## Fix
 
-The commit "Try the verdict on a shared link again after 15 s" has a `backoff.Verdict` that stands for 15 s, and grows only if it recurs within a minute. The script's mean lag afterwards was then 0.48 s, and every other simulated test passed.
-But the site of `thin/crowded-site` was never live in three draws of three, where it was live in one of two without the change. That is few draws, since each takes over ten minutes of a busy core. A link that is really full is filled again while the site is still catching up.
-
-## Left to try
-
-Keep the verdict short only if it ends a long spell in which far peers saw no queue. Always grant stripes to a pin. `thinMemory` in `follow` and in `relay` have the same shape.
+The verdict stands for 15 s, and six times as long only if it recurs within a minute. That had been tried before, and undone since a crowded site then never went live. With [B5830](B5830-a-site-fetches-what-it-nearly-has.md) fixed, it does.
+A node whose few peers offer too few stripes also [fetches at once](B5210-only-peer-is-the-publisher.md).
 
 ## Test
 
-`datagram.TestASharedLinkThatWasBrieflyFullIsSoonUsedAgain` is expected to fail.
+`datagram.TestASharedLinkThatWasBrieflyFullIsSoonUsedAgain` failed without the fix.
+
+## Cost
+
+A link that is really full is filled again for some seconds after 15 s, 90 s and 9 minutes, and then once an hour.

@@ -1,8 +1,6 @@
-# B5208. A congested far region holds up the nodes beside the sequencer
+# B5208. A congested far region held up the nodes beside the sequencer
 
-**Open.** If most of the publisher's peers are behind one link that carries less than the chain, the nodes that do not cross it fall up to a minute behind too.
-
-Kind: behind. Promise: 5: P42.
+**Fixed.**
 
 ## How it showed
 
@@ -11,13 +9,20 @@ Report `net/01`, found by a model, as a tester, on real processes. Thirteen node
 
 ## Cause
 
-Near peers take their chunks at once, so for most of each interval only far ones report. Their losses and delays pass for the uplink's, whose estimate falls from 87 Mbit/s to under 2, and paces all that the node sends.
-In the simulated trace `FullBeyond` is never set. The publisher then counts as overloaded, the near nodes fetch, and the estimate recovers. Each return to dealing lowers it again.
+Near peers take their chunks at once, so for most of each interval only far ones report. Their connections began in the link's queue, so they showed losses and no delay, as behind a policer.
+The uplink's estimate, which paces all that the node sends, fell from over 100 Mbit/s to 0.4. The verdict on a shared link did not help, since it counts only peers that the node dialled, and a bootstrap has dialled few.
 
-## Left to try
+## Fix
 
-Before an uplink's estimate falls, have a peer that was clear confirm the queue or the loss. Pace the others by a bucket of their own, and deal 32 stripes on the clear side.
+While three far peers lose over 35% of their pieces and at least two near ones are spared, nothing that far peers report enters the estimate (`datagram/choked.go`). That ends when the near peers suffer too.
 
-## Test
+A mark on each lossy peer was tried first. It came and went with one lost piece at a near peer, and the estimate still collapsed on two seeds of two. Leaving out only the losses was not enough either, since slow answers lower the estimate too.
 
-`steady.TestACongestedRegionDoesNotHoldUpThePublishersNeighbours` is expected to fail.
+## Tests
+
+`datagram.TestLossesThatSpareTheNearPeersAreNotTakenForTheUplinks` and `steady.TestACongestedRegionDoesNotHoldUpThePublishersNeighbours` failed without the fix.
+
+## Cost
+
+Two liars that are nearer than all honest peers can hide an uplink that really overflows. Each connection then limits what it loses by itself. That attack has not been run.
+With one near peer, or none, the estimate falls as before.

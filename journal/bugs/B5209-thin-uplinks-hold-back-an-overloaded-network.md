@@ -1,8 +1,6 @@
-# B5209. During an overload, peers with thin uplinks hold back the whole network
+# B5209. During an overload, peers with thin uplinks held back the whole network
 
-**Open.** If the publisher's uplink is too thin for the relay, its peers with very thin uplinks can all but stop the other nodes.
-
-Kind: behind. Promise: 5: P42.
+**Fixed.**
 
 ## How it showed
 
@@ -13,12 +11,18 @@ With twice the chain's rate, a dip of 20 s left a lag that grew to 56 s. Before 
 
 ## Cause
 
-This is from reading, and was not traced. `precedes` in `serve/overload.go` shares first copies evenly, whatever a peer can pass on. Once a slow peer lists a block, `relieves` in `fetch/scarce.go` keeps nodes from asking the publisher for it, so all queue at that peer.
+`precedes` in `serve/overload.go` shared first copies evenly, whatever a peer could pass on. All other nodes then queued at that peer.
 
-## Left to try
+## Fix
 
-Give first copies only to peers whose offers show an uplink that carries their share. Let a node ask the publisher too for the block that holds up its head, once it has waited for that.
+A peer that claims under half of the publisher's uplink comes last, and gets no first copy until no wider peer has taken one for 5 s.
+Simulated, on seeds 1 to 6, the wide nodes were at most 10 to 32 blocks behind, and ended within 9. Without the rule, on seeds 1 to 4, they were up to 66 to 99 behind, and ended 57 to 91 behind.
+Three of the six had a wait of 2 s. On two seeds they still stood for up to 20 s, once or twice. That was not traced; a thin peer may not yet have measured its uplink.
 
-## Test
+## Tests
 
-`steady.TestPeersWithThinUplinksDoNotHoldBackAnOverloadedPublishersOthers` is expected to fail. It passes with wide uplinks.
+`serve.TestAPeerWithAThinUplinkGetsAFirstCopyOnlyIfNoWiderOneTakesIt` and `steady.TestPeersWithThinUplinksDoNotHoldBackAnOverloadedPublishersOthers` failed without the fix.
+
+## Cost
+
+If all honest peers are thin, one that claims a wide uplink can take every first copy. It delays each block as any peer that keeps its copies does, but need no longer win a turn for that.

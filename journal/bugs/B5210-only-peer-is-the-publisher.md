@@ -1,8 +1,6 @@
-# B5210. A node whose only peer is the publisher keeps falling behind
+# B5210. A node whose only peer was the publisher kept falling behind
 
-**Open.** A node that is pinned only to a publisher with three times the chain's rate is again and again up to 11 s behind, and refuses queries. Pin it to another node too.
-
-Kind: behind. Promise: 5: P42.
+**Fixed.**
 
 ## How it showed
 
@@ -10,8 +8,17 @@ A model, as a tester, found it on real processes, with no fault and no overload.
 
 ## Cause
 
-It has not been traced. Perhaps the publisher has no stripes to spare, so the node pulls, stalls and then fetches each block.
+The publisher could spare it about 18 stripes of the 32 that a segment needs. So it waited for each block, and then fetched all of it, behind those useless chunks. Once far behind it left the relay, caught up, and began again.
+
+## Fix
+
+A node with up to three peers leaves the relay once it has had to fetch a block, for as long as they offer it under 32 stripes in all (`Relay.Short`). It then fetches each block at once.
+Simulated, on five seeds, it was at most one block behind after the first 40 s. This also ended [B4036](B4036-newcomers-starve-behind-a-cap.md).
 
 ## Test
 
-`steady.TestANodeWhoseOnlyPeerIsAPublisherWithRoomStaysAtTheTip`, simulated. Each of its three seeds fails, with 7.7 to 11.8 s at worst.
+`steady.TestANodeWhoseOnlyPeerIsAPublisherWithRoomStaysAtTheTip` failed on each of its three seeds without the fix.
+
+## Cost
+
+A busy parent offers stripes a few at a time. A node with only such parents, which has missed one block, now goes on fetching until they have room for all.

@@ -820,7 +820,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B4033](B4033-only-peer-declines-pulls.md) | After a move between transports, a node with one peer gets blocks 4 to 5 s late | fixed |
 | [B4034](B4034-crawl-ignores-a-bad-bootstrap.md) | `tessel crawl` ignores a bootstrap without an id | fixed |
 | [B4035](B4035-trial-spent-on-the-release.md) | A trial of TCP is spent on peers that cannot move | fixed |
-| [B4036](B4036-newcomers-starve-behind-a-cap.md) | Newcomers behind one capped supplier hardly advance | open |
+| [B4036](B4036-newcomers-starve-behind-a-cap.md) | Newcomers behind one capped supplier hardly advanced | fixed |
 | [B4050](B4050-blocks-and-the-sweep-took-turns.md) | On withheld cores, blocks and the sweep took turns | fixed |
 | [B4070](B4070-a-site-fetches-every-block-many-times.md) | A site that started into large blocks fetched each many times over, and never went live | fixed |
 | [B4071](B4071-too-few-streams-for-a-heavy-chain.md) | A node without UDP had too few paths for a heavy chain, and looked for no more | fixed |
@@ -885,14 +885,14 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5200](B5200-overloaded-publisher-delivers-nothing.md) | A publisher that was too thin for its chunks delivered no block at all | fixed |
 | [B5201](B5201-upkeep-fills-a-very-thin-publisher.md) | Upkeep fills the uplink of a very thin publisher of many blocks | open |
 | [B5202](B5202-slow-return-after-an-overload.md) | Nodes are slow to return to the tip after their publisher was overloaded | open |
-| [B5203](B5203-brief-congestion-costs-ten-minutes.md) | Six seconds of congestion at a site leave the nodes that it supplies behind for ten minutes | open |
+| [B5203](B5203-brief-congestion-costs-ten-minutes.md) | Six seconds of congestion at a site left the nodes that it supplies behind for ten minutes | fixed |
 | [B5204](B5204-peers-take-the-uplink-from-new-blocks.md) | Plain clients and provoked replies took the uplink from new blocks | fixed |
 | [B5205](B5205-quiet-subscriber-passes-the-memory-bound.md) | A subscriber that does not read took a node past its memory bound | partly open |
 | [B5206](B5206-small-answers-keep-the-window-shut.md) | The fetcher did not count an answer that came whole, so small blocks kept its window shut | fixed |
 | [B5207](B5207-policed-udp-at-the-publisher.md) | If UDP from the sequencer's node was policed, nobody tried TCP, and every node stopped | partly open |
-| [B5208](B5208-congested-region-stops-the-publishers-neighbours.md) | A congested far region holds up the nodes beside the sequencer | open |
-| [B5209](B5209-thin-uplinks-hold-back-an-overloaded-network.md) | During an overload, peers with thin uplinks hold back the whole network | open |
-| [B5210](B5210-only-peer-is-the-publisher.md) | A node whose only peer is the publisher keeps falling behind | open |
+| [B5208](B5208-congested-region-stops-the-publishers-neighbours.md) | A congested far region held up the nodes beside the sequencer | fixed |
+| [B5209](B5209-thin-uplinks-hold-back-an-overloaded-network.md) | During an overload, peers with thin uplinks held back the whole network | fixed |
+| [B5210](B5210-only-peer-is-the-publisher.md) | A node whose only peer was the publisher kept falling behind | fixed |
 | [B5300](B5300-a-running-node-followed-a-retired-key.md) | A running node that had `finalHeight` still followed the retired key | fixed |
 | [B5301](B5301-answers-from-a-revoked-key.md) | After a revocation a node still gave the thief's values and headers | fixed |
 | [B5302](B5302-an-older-file-undid-a-revocation.md) | An older genesis file undid a revocation, once the rules keys had been replaced | fixed |
@@ -960,6 +960,9 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5608](B5608-junk-prolongs-a-refusal.md) | A peer that sends junk for a withheld chain prolongs a refusal | partly open |
 | [B5760](B5760-an-old-mark-outranked-its-pardon.md) | A block that a repair had pardoned was invalid again once its page of the index was rebuilt | fixed |
 | [B5761](B5761-an-old-deletion-undid-a-later-save.md) | Headers were lost after `tessel db unwind`, pruning and a kill | fixed |
+| [B5830](B5830-a-site-fetches-what-it-nearly-has.md) | A crowded site fetched whole blocks of which it lacked a few chunks, and so kept its link overflowing | fixed |
+| [B5831](B5831-large-blocks-hide-a-shared-link.md) | In runs of large blocks a site did not see its link, though that lost two thirds of all packets | fixed |
+| [B5832](B5832-a-lost-first-copy-stops-every-node.md) | In an overload, a first copy that was lost or crawled stopped every node for up to 15 s | fixed |
 | [B5860](B5860-a-proof-excused-old-finality.md) | A proof, or an ancestor's date, kept a node fresh past `maxFinalAge` | fixed |
 | [B5861](B5861-a-stuck-source-took-blocks-back.md) | A member whose source was stuck on an old, longer branch unwound the group's blocks | fixed |
 | [B5862](B5862-a-funded-sender-was-rejected.md) | A wallet that had the receipt of its funding was rejected for lack of funds | fixed |
