@@ -14,7 +14,7 @@ The uplink's estimate, which paces all that the node sends, fell from over 100 M
 
 ## Fix
 
-While three far peers lose over 35% of their pieces and at least two near ones are spared, nothing that far peers report enters the estimate (`datagram/choked.go`). That ends when the near peers suffer too.
+While over two thirds of the far peers, and three at least, lose over 35% of their pieces and at least two near ones are spared, nothing that far peers report enters the estimate (`datagram/choked.go`). That ends when the near peers suffer too.
 
 A mark on each lossy peer was tried first. It came and went with one lost piece at a near peer, and the estimate still collapsed on two seeds of two. Leaving out only the losses was not enough either, since slow answers lower the estimate too.
 
@@ -25,4 +25,4 @@ A mark on each lossy peer was tried first. It came and went with one lost piece 
 ## Cost
 
 Two liars that are nearer than all honest peers can hide an uplink that really overflows. Each connection then limits what it loses by itself. That attack has not been run.
-With one near peer, or none, the estimate falls as before.
+With one near peer or none, or if a third of the far ones are clear, the estimate falls as before.

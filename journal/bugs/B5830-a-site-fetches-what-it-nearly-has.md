@@ -13,11 +13,11 @@ Those copies kept the link's losses near 50%, which kept the chunks out. The sit
 
 ## Fix
 
-The node with the widest uplink among its neighbours pulls at once, and feeds the others. And a node fetches from one peer beyond the link at a time. [The journal](../sites-that-arrive.md) has the trace and the figures.
+The node with the widest uplink among its neighbours pulls at once, and feeds the others. And a late node fetches from one peer beyond the link at a time. [The journal](../sites-that-arrive.md) has the trace and the figures.
 
 ## Tests
 
-`relay.TestBehindALinkThatOverflowsOnlyTheWidestUplinkPullsAcrossIt` and `fetch.TestANodeAsksOnePeerAtATimeAcrossAFullLink` failed without the fix. `steady.TestACrowdedSiteReachesTheTipInTimeInSomeDraws` has the site.
+`relay.TestBehindALinkThatOverflowsOnlyTheWidestUplinkPullsAcrossIt` and `fetch.TestALateNodeAsksOnePeerAtATimeAcrossAFullLink` failed without the fix. `steady.TestACrowdedSiteReachesTheTipInTimeInSomeDraws` has the site.
 
 ## Cost
 

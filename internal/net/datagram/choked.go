@@ -13,7 +13,7 @@ import (
 // Two liars that are nearer than all honest peers can hide a real overflow. Each connection's Path then limits what it loses.
 
 const (
-	// A far peer is choked if it loses chokedLoss of its pieces. It takes leastSpared near peers to show that the uplink does not.
+	// A far peer is choked if it loses chokedLoss of its pieces. It takes over two thirds of them, and leastSpared near peers to show that the uplink does not.
 	chokedLoss  = 0.35
 	leastSpared = 2
 	// That is believed for chokedMemory, since the far paths then slow down and lose less, or until the near peers suffer too.
@@ -22,12 +22,12 @@ const (
 
 // reviewChoked compares how the pieces for near and far peers have lately fared.
 func (n *Node) reviewChoked(now time.Duration) {
-	var spared, hit, choked int
+	var spared, hit, far, choked int
 	for _, l := range n.bystanders.links {
 		switch p := &l.out.passage; {
 		case p.pieces == 0 || now-l.out.activeAt >= 2*activeFor:
 		case l.peer.RTT > n.up.shared.radius():
-			if p.loss > chokedLoss {
+			if far++; p.loss > chokedLoss && p.pieces == vouchingPieces {
 				choked++
 			}
 		case p.loss > sharedLoss || p.queue > clearQueue:
@@ -39,7 +39,7 @@ func (n *Node) reviewChoked(now time.Duration) {
 	switch {
 	case hit > 0 && hit >= spared:
 		n.up.chokedUntil = now
-	case spared >= leastSpared && choked >= congestion.Quorum:
+	case spared >= leastSpared && choked >= congestion.Quorum && 3*choked > 2*far:
 		n.up.chokedUntil = now + chokedMemory
 	}
 }

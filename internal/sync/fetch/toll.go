@@ -50,9 +50,9 @@ func (r *round) spares(s *supplier, h *chain.Header) bool {
 	if each == 0 || r.inTurn {
 		return false
 	}
-	// Each flow keeps its share of a link that overflows, so a node has one at a time.
-	if slices.ContainsFunc(r.requests, func(q *request) bool {
-		return len(q.needs) > 0 && !q.cancelled && q.supplier != s && r.tollOn(q.supplier) > 0
+	// Each flow keeps its share of a link that overflows, so a late node has one at a time.
+	if r.rotas[blockWork].isLate() && slices.ContainsFunc(r.requests, func(q *request) bool {
+		return len(q.needs) > 0 && !q.cancelled && q.supplier != s && (q.supplier.peer.Loss > chanceLoss || each > longToll) && r.tollOn(q.supplier) > 0
 	}) {
 		return true
 	}

@@ -119,9 +119,10 @@ func TestAnAnswerThatCrawlsInItsTurnIsNotWithdrawn(t *testing.T) {
 	}
 }
 
-func TestANodeAsksOnePeerAtATimeAcrossAFullLink(t *testing.T) {
+func TestALateNodeAsksOnePeerAtATimeAcrossAFullLink(t *testing.T) {
 	w, _ := beyondAFullLink(t, 6)
-	w.n.toll = 10 * time.Millisecond // as for the widest uplink of its site
+	w.interval, w.n.toll = 100*time.Millisecond, time.Hour
+	w.pass(7 * time.Second)
 	asked := make(map[int]bool)
 	for i, p := range w.peers {
 		withhold(p)
@@ -131,8 +132,8 @@ func TestANodeAsksOnePeerAtATimeAcrossAFullLink(t *testing.T) {
 			}
 		}
 	}
-	w.interval = 100 * time.Millisecond
-	if w.pass(1500 * time.Millisecond); len(asked) != 1 {
+	w.n.toll = time.Millisecond // as for the widest uplink of its site
+	if w.pass(800 * time.Millisecond); len(asked) != 1 {
 		t.Errorf("it asked %d peers", len(asked))
 	}
 }
