@@ -30,6 +30,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [signers-only-extend.md](signers-only-extend.md) | Why signers stop at every block that their journal lacks, and how `adopt` moves the tip |
 | [doubting-a-former-key.md](doubting-a-former-key.md) | What a new finality key leaves of the old key's headers and download, and the options that lost |
 | [kept-is-the-record.md](kept-is-the-record.md) | Why the signers' own list, and not geth's pool, decides what waits and what is dropped |
+| [commit-in-one-round-trip.md](commit-in-one-round-trip.md) | How a block leaves a group of starved signers with the fewest steps in a row, and what each change gains |
 | [standbys-release.md](standbys-release.md) | Why a standby of three publishes a block before its far leader can, and why that is safe |
 | [nearest-leader.md](nearest-leader.md) | How the lead first returned to a near member. **Replaced** by [slow-leaders](slow-leaders.md) |
 | [one-signer.md](one-signer.md) | A lone signer as a group of one, and what still sets it apart |

@@ -1,5 +1,7 @@
 # A standby releases the block
 
+*A standby now does so under any leader, and a leader sends an entry while it saves it: see [commit-in-one-round-trip.md](commit-in-one-round-trip.md).*
+
 A far leader added 59 to 84 ms to tip lag's p99, against a target of 40. Its header left after the commit, and then had the whole flight to the nodes before it.
 
 ## The bound

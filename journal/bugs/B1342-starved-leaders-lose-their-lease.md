@@ -39,6 +39,18 @@ These were tried for the last row, in one run of 30 s each on a busy machine. No
 Stretching fails because the goroutine that hands Raft the refusal is starved too, for longer than the lease. A long fixed timeout makes every failover that slow.
 In the last run no member's report arrived in time either, and without those a real sequencer begins no term. So a fix needs a Raft whose lease can change, and limits on calls that grow with it.
 
+A second attempt used a copy of Raft whose lease can be set while it runs. Each figure is a run of 30 s on a busy machine, and the test asks for 10 blocks.
+
+| Attempt | Blocks |
+|---|---|
+| The present code, with [its shorter commit](../commit-in-one-round-trip.md) | 0, 0 |
+| The lease follows the doublings | 0, 0 |
+| A member that waits a quarter of a timeout for its own processor takes all doublings at once; Raft as it is | 0, 0, 0 |
+| The same, and the lease follows | 12, 8, 14 |
+| The lease has all doublings from the first election | 22, 20 |
+
+So it takes both a fork of Raft and a member that measures its own starvation, and even that misses in one run of three. It was not kept, since a real sequencer's calls would still time out.
+
 ## Tests
 
 `TestBlocksAreConfirmedThoughEveryAnswerComesAfterTheTimeout` was seen to fail without the fix. `TestTheTimeoutGrowsOnlyWhileLeadersAreLostAtOnce` holds the rule.
