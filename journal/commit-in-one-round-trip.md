@@ -82,7 +82,7 @@ FINAL
 ## What it costs
 
 - A block has about four parcels, and not one. So a member remembers four times as many, in 5 MB.
-- The members now receive the transactions of a block that is abandoned. They never save them.
+- The members now receive the transactions of a block that is abandoned. They never save them, and are sent at most one such block a second.
 - A leader whose own save fails may have sent the entry, which its successor then commits. The caller was told `ErrUndecided` in that case before, too.
 
 ## What stands in the way

@@ -20,6 +20,8 @@ const (
 	leastBurstBytes = 14 << 10
 	// maxForeseen is more parts than a block has that fills up within repairTime / 2.
 	maxForeseen = 32
+	// No part is foreseen for wastePause after one has proved wrong. So a builder that abandons many blocks wastes at most one in that time.
+	wastePause = time.Second
 )
 
 // A burst's urgency is how soon its member could answer for a full block, and one of these.
@@ -52,6 +54,7 @@ type receiver struct {
 	level    bool
 	joins    bool          // as in its report
 	foreseen []*burst      // since the last entry, in order
+	wastedAt time.Time     // when one last proved wrong
 	ahead    []consignment // that no message has named yet
 	kept     []*burst      // for repairs
 	// The bursts of one entry share their fate, so only the first that is lost counts against the rate.
@@ -136,7 +139,11 @@ func (b *bursts) eachLevel(members roster, visit func(*receiver)) {
 // foresee sends a part of the next entry. A small one can stay in the head, unless an earlier one has left.
 func (b *bursts) foresee(part []byte, members roster) {
 	b.eachLevel(members, func(r *receiver) {
-		if r.joins && (len(part) >= leastBurstBytes || len(r.foreseen) > 0) {
+		total := len(part)
+		for _, earlier := range r.foreseen {
+			total += len(earlier.entry)
+		}
+		if r.joins && total >= leastBurstBytes && total <= chain.MaxPayloadBytes && time.Since(r.wastedAt) >= wastePause {
 			if begun := b.begin(r, part, forCommit); begun != nil {
 				r.foreseen = appendLast(maxForeseen, r.foreseen, begun)
 			}
@@ -148,6 +155,9 @@ func (b *bursts) foresee(part []byte, members roster) {
 func (b *bursts) sendAhead(entry []byte, members roster) {
 	b.eachLevel(members, func(r *receiver) {
 		if c := b.consign(r, entry, r.foreseen, forCommit); len(c.bursts) > 0 {
+			if len(r.foreseen) > 0 && !slices.Contains(c.bursts, r.foreseen[0]) {
+				r.wastedAt = time.Now()
+			}
 			r.foreseen, r.ahead = nil, appendLast(keptEntries, r.ahead, c)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"github.com/tessel-network/tessel/chain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
 )
 
@@ -87,6 +88,24 @@ func TestAnEntryArrivesWholeWhateverWasForeseenAndRightHintsAreSentOnce(t *testi
 			}
 		})
 	}
+}
+
+func TestABuilderThatAbandonsMostBlocksWastesLittleOfTheUplink(t *testing.T) {
+	testmark.OnFakeClock(t, func(t *testing.T) {
+		const blocks = 10 // in one wastePause
+		w, part, entry, sent := newWire(t, true), randomBytes(chain.MaxPayloadBytes/4), randomBytes(leastBurstBytes), 0
+		for range blocks {
+			for range 20 {
+				w.foresee(part, w.members)
+			}
+			w.sendAhead(entry, w.members)
+			sent += w.deliver() - len(entry)
+			time.Sleep(wastePause / blocks)
+		}
+		if w.foresee(part, w.members); sent > chain.MaxPayloadBytes || w.deliver() == 0 {
+			t.Errorf("it has wasted %d bytes, or foresees no more", sent)
+		}
+	})
 }
 
 func TestNothingIsForeseenToAMachineThatHasLeftTheGroup(t *testing.T) {
