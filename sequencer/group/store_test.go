@@ -54,7 +54,7 @@ func TestAPowerCutAtAnyStepOfTheLogKeepsEverySavedEntryAndBringsNoReplacedOneBac
 	for term := uint64(1); term <= 8; term++ {
 		for range 2 {
 			var batch []*raft.Log
-			for index := uint64(len(now.terms)); len(batch) < batchEntries; index++ {
+			for index := s.last().Index + 1; len(batch) < batchEntries; index++ {
 				batch = append(batch, &raft.Log{Index: index, Term: term, Data: dataOf(index, term)})
 			}
 			expect(func() { now.terms = append(now.terms, slices.Repeat([]uint64{term}, batchEntries)...) })
@@ -68,6 +68,7 @@ func TestAPowerCutAtAnyStepOfTheLogKeepsEverySavedEntryAndBringsNoReplacedOneBac
 		_ = s.DeleteRange(last-2, last) // as the next leader does
 		expect(func() { now.terms = now.terms[:now.saved] })
 	}
+	s.close()
 
 	for _, c := range cuts {
 		s := open(c.disk)
