@@ -1,7 +1,6 @@
 package p2p
 
 import (
-	"cmp"
 	"net"
 	"sync"
 	"time"
@@ -276,21 +275,21 @@ type decoded struct {
 }
 
 // sorter returns what takes a port's packets, on one goroutine. QUIC's go to its inbox, and the datagrams share a turn.
-func (q *quicPorts) sorter(port *udpPort) func([]ipv4.Message) udp.Burst {
+func (q *quicPorts) sorter(port *udpPort) func([]ipv4.Message) {
 	var datagrams []opened
 	var whole []decoded
-	return func(batch []ipv4.Message) (burst udp.Burst) {
+	return func(batch []ipv4.Message) {
 		arrival := transportTime()
 		for i := range batch {
 			packet := batch[i].Buffers[0][:batch[i].N]
 			if len(packet) == 0 || packet[0] != datagram.Mark {
 				port.inbox.put(&batch[i])
 			} else if d, ok := q.openDatagram(packet); ok {
-				datagrams, burst = append(datagrams, d), cmp.Or(burstOf(&d.run), burst)
+				datagrams = append(datagrams, d)
 			}
 		}
 		if len(datagrams) == 0 {
-			return burst
+			return
 		}
 		n := datagrams[0].carrier.conn.network
 		n.Call(func() {
@@ -303,20 +302,7 @@ func (q *quicPorts) sorter(port *udpPort) func([]ipv4.Message) udp.Burst {
 		clear(datagrams)
 		clear(whole)
 		datagrams, whole = datagrams[:0], whole[:0]
-		return burst
 	}
-}
-
-// burstOf goes by the pieces of a chunk, which leave together. It says nothing of a short one, which
-// is whole long before a tick, nor of history, which goes on after each run.
-func burstOf(r *datagram.Run) udp.Burst {
-	switch {
-	case r.Class != datagram.Tip || r.Count <= udp.BurstPackets:
-		return udp.Unknown
-	case r.Last:
-		return udp.Ended
-	}
-	return udp.Continues
 }
 
 func (q *quicPorts) openDatagram(packet []byte) (d opened, ok bool) {

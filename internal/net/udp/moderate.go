@@ -11,28 +11,13 @@ import (
 // times the work on the packet. So during a burst of packets, a socket is read
 // only at ticks, as a network card holds back its interrupts. Each connection
 // then also acknowledges once a tick, and not at every other packet.
-//
-// Counting packets finds a burst only after several wake-ups, and its end only
-// after one more. So whoever takes the packets may say where it stands.
-
-// Burst is what some packets say about those that follow. Of several, the greatest holds.
-type Burst int
 
 const (
-	// Unknown leaves the decision to the packets' pace.
-	Unknown Burst = iota
-	// Ended means that the last was the end of a message.
-	Ended
-	// Continues means that the rest of a message is just behind them.
-	Continues
-)
-
-const (
-	// readTick is about the most that this adds to a hop, and twice the mean.
+	// readTick is the most that this adds to a hop, and twice the mean.
 	readTick = alarm.Tick
-	// BurstPackets in a row, each within two ticks of the last, start the
+	// burstPackets in a row, each within two ticks of the last, start the
 	// ticking. A header or a small block is never held.
-	BurstPackets = 4
+	burstPackets = 4
 	// floodPackets a tick is a fraction of the smallest buffer that a system
 	// gives a socket. A faster link is read without pause.
 	floodPackets = 48
@@ -47,7 +32,7 @@ type moderator struct {
 	flooded time.Duration // the last tick with floodPackets or more
 }
 
-func (m *moderator) received(now time.Duration, packets int, burst Burst) {
+func (m *moderator) received(now time.Duration, packets int) {
 	if now-m.last > 2*readTick {
 		m.streak = 0
 	}
@@ -55,25 +40,17 @@ func (m *moderator) received(now time.Duration, packets int, burst Burst) {
 		m.tick, m.packets = tick, 0
 	}
 	m.last = now
-	switch burst {
-	case Unknown:
-		m.streak = min(m.streak+packets, BurstPackets)
-	case Ended:
-		m.streak = 0
-	case Continues:
-		m.streak = BurstPackets
-	}
+	m.streak = min(m.streak+packets, burstPackets)
 	m.packets += packets
 	if m.packets >= floodPackets {
 		m.flooded = m.tick
 	}
 }
 
-// pauseUntil returns a tick, or alarm.Never to wait for a packet. A tick that has brought nothing is the last.
+// pauseUntil returns the next tick, or alarm.Never to wait for a packet.
 func (m *moderator) pauseUntil(now time.Duration) time.Duration {
-	tick := alarm.OnTick(m.last + readTick/4) // one that is any nearer would bring next to nothing
-	if m.streak < BurstPackets || now >= tick || now-m.flooded < 3*readTick {
+	if m.streak < burstPackets || now-m.last > 3*readTick/2 || now-m.flooded < 3*readTick {
 		return alarm.Never
 	}
-	return tick
+	return now.Truncate(readTick) + readTick
 }

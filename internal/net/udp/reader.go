@@ -34,7 +34,7 @@ type Reader struct {
 
 type input struct {
 	Socket
-	take func([]ipv4.Message) Burst
+	take func([]ipv4.Message)
 	full func() bool
 }
 
@@ -46,7 +46,7 @@ func NewReader() (*Reader, error) {
 
 // Add has a socket's packets given to take, which must not keep them. Nothing else may read it. It is for use before Run.
 // While full says that take would have to wait, they stay in the socket, and hold up neither the others nor the timer.
-func (r *Reader) Add(s Socket, take func([]ipv4.Message) Burst, full func() bool) {
+func (r *Reader) Add(s Socket, take func([]ipv4.Message), full func() bool) {
 	if runtime.GOOS != "linux" { // where an alarm cannot watch a socket
 		go ReadAlone(s, take)
 		return
@@ -56,7 +56,7 @@ func (r *Reader) Add(s Socket, take func([]ipv4.Message) Burst, full func() bool
 }
 
 // ReadAlone gives any socket's packets to take, until it is closed.
-func ReadAlone(s net.PacketConn, take func([]ipv4.Message) Burst) {
+func ReadAlone(s net.PacketConn, take func([]ipv4.Message)) {
 	read := func(batch []ipv4.Message, _ int) (_ int, err error) {
 		batch[0].N, batch[0].Addr, err = s.ReadFrom(batch[0].Buffers[0])
 		return 1, err
@@ -99,17 +99,15 @@ func (r *Reader) Run(timer func()) {
 		r.mu.Lock()
 		r.awake = true
 		r.mu.Unlock()
-		unread, packets, burst := false, 0, Unknown
+		unread := false
 		for _, s := range r.sockets {
 			if s.full() {
 				unread = true
 			} else if n, _ := s.Poll(batch); n > 0 { // a failure is a loss
-				packets, burst = packets+n, max(burst, s.take(batch[:n]))
+				r.received(alarm.Now(), n)
+				s.take(batch[:n])
 				again = again || n == len(batch)
 			}
-		}
-		if packets > 0 {
-			r.received(alarm.Now(), packets, burst)
 		}
 		if r.takeTimer() {
 			timer()

@@ -18,7 +18,7 @@ func startReader(t *testing.T, take func([]ipv4.Message), timer func(*Reader), s
 		t.Fatal(err)
 	}
 	for _, s := range sockets {
-		r.Add(s, func(batch []ipv4.Message) Burst { take(batch); return Burst(len(batch) % 3) }, func() bool { return false })
+		r.Add(s, take, func() bool { return false })
 	}
 	return runReader(t, r, timer)
 }
@@ -123,8 +123,8 @@ func TestASocketWhoseTakerIsFullWaitsAndHoldsUpNothing(t *testing.T) {
 	var full atomic.Bool
 	full.Store(true)
 	events := make(chan string, 3)
-	r.Add(flooded, func([]ipv4.Message) Burst { events <- "flooded"; return Unknown }, full.Load)
-	r.Add(other, func([]ipv4.Message) Burst { events <- "other"; return Unknown }, func() bool { return false })
+	r.Add(flooded, func([]ipv4.Message) { events <- "flooded" }, full.Load)
+	r.Add(other, func([]ipv4.Message) { events <- "other" }, func() bool { return false })
 	runReader(t, r, func(*Reader) { events <- "timer" })
 	expect := func(want string) {
 		if got := <-events; got != want {

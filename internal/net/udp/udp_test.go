@@ -17,28 +17,24 @@ func TestOnlyAThickFlowWaitsForATick(t *testing.T) {
 	for name, c := range map[string]struct {
 		packets int
 		apart   time.Duration
-		last    Burst
 		pauses  bool
 	}{
-		"a header":             {1, 0, Unknown, false},
-		"the start of a chunk": {1, 0, Continues, true},
-		"the end of one":       {100, readTick / 16, Ended, false},
-		"a gigabit of chunks":  {1000, readTick / 160, Continues, false},
-		"a trickle":            {100, 3 * readTick, Unknown, false},
-		"a block":              {100, readTick / 16, Unknown, true},
-		"a gigabit of them":    {1000, readTick / 160, Unknown, false},
+		"a header":          {1, 0, false},
+		"a trickle":         {100, 3 * readTick, false},
+		"a block":           {100, readTick / 16, true},
+		"a gigabit of them": {1000, readTick / 160, false},
 	} {
 		var m moderator
 		now := start
 		for range c.packets {
 			now += c.apart
-			m.received(now, 1, c.last)
+			m.received(now, 1)
 		}
-		if until := m.pauseUntil(now); (until != alarm.Never) != c.pauses || (c.pauses && (until < now+readTick/4 || until > now+readTick*5/4)) {
+		if until := m.pauseUntil(now); (until != alarm.Never) != c.pauses || (c.pauses && until > now+readTick) {
 			t.Errorf("%s: pauses until %v at %v", name, until, now)
 		}
-		if m.pauseUntil(min(m.pauseUntil(now), now+2*readTick)) != alarm.Never {
-			t.Errorf("%s: still ticking after a tick that brought nothing", name)
+		if m.pauseUntil(now+2*readTick) != alarm.Never {
+			t.Errorf("%s: still ticking after the flow has ended", name)
 		}
 	}
 }
