@@ -114,7 +114,6 @@ type proxyRig struct {
 	catchingUp atomic.Bool
 	restarts   atomic.Int64 // of the client
 	loggedMiB  atomic.Int64
-	checks     atomic.Int64 // of readiness
 
 	mu        sync.Mutex
 	elections int   // how many more calls find no leader
@@ -142,7 +141,6 @@ func newProxyRig(t *testing.T) *proxyRig {
 }
 
 func (r *proxyRig) ready() error {
-	r.checks.Add(1)
 	if r.catchingUp.Load() {
 		return new(Follower).Ready()
 	}
@@ -369,10 +367,12 @@ func TestABatchWithAPendingNonceCanSubscribeAndUnsubscribe(t *testing.T) {
 }
 
 func TestTheReadsOfABatchWithAPendingNonceGoToTheClientTogether(t *testing.T) {
-	r := newProxyRig(t)
+	r, admit := newProxyRig(t), func() error { return nil }
+	var trips atomic.Int64 // each is admitted once, whereas Ready is also asked whenever the client is slow
+	r.cfg.Admit = func() (func() error, error) { trips.Add(1); return admit, nil }
 	reply, err := r.byHTTP(t, batchOf(maxBatchCalls-1, callOf("eth_chainId", ""), pendingNonceCall))
-	if len(parse([]byte(reply)).calls) != maxBatchCalls || strings.Count(reply, `"0x7"`) != maxBatchCalls-1 || r.checks.Load() > 3 {
-		t.Errorf("after %d checks of the client it got %.200s, %v", r.checks.Load(), reply, err)
+	if len(parse([]byte(reply)).calls) != maxBatchCalls || strings.Count(reply, `"0x7"`) != maxBatchCalls-1 || trips.Load() > 2 {
+		t.Errorf("after %d trips to the client it got %.200s, %v", trips.Load(), reply, err)
 	}
 }
 
