@@ -192,16 +192,6 @@ func (b budget) mayRest(v *version) bool {
 		values/modelDivisor < v.extentBytes/sweepPerValueByte && !hasMuchGarbage(v.totals, v.ends[extentLog])
 }
 
-// mayFallBehind is a looser mayRest, for a sweep that goes as fast as it can. Up to four times as many leaves wait, and the
-// logs hold up to half as much again as the state. Writes then hash more, which all threads can share, whereas only one at
-// a time can append to a log. See journal/stalled-threads.md.
-func (b budget) mayFallBehind(v *version) bool {
-	held := func(kind int) int64 { return int64(v.ends[kind] - min(v.oldest[kind], v.ends[kind])) }
-	room := v.extentBytes + b.minCheckpointBytes // which leaves a small state in peace
-	return v.oldest[pageLog] == noAddress && v.memoryBytes < b.treeBytes() && 2*int64(v.waiting)*b.minSweepPerLeaf < 4*room &&
-		held(extentLog)+held(valueLog)/modelDivisor < room+v.extentBytes/2
-}
-
 // pageFloor keeps the page log to about four times the index, a little at a time.
 func (b budget) pageFloor(root totals, logEnd uint64, edits int) uint64 {
 	oldest := root.oldest[pageLog]
