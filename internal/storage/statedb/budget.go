@@ -142,9 +142,11 @@ func (b budget) bucketLimit(root totals) int {
 
 // sweepPerLeaf is the sweep's usual pace. If it takes n new leaves to go once round the state, the page that it is
 // about to reach has waited for all of them and the one behind it for none, so n/2 are waiting.
-func (b budget) sweepPerLeaf(root totals) int64 {
+func (b budget) sweepPerLeaf(root totals) int64 { return b.paceFrom(b.minSweepPerLeaf, root) }
+
+func (b budget) paceFrom(least int64, root totals) int64 {
 	room := max(b.treeBytes()-b.fixedBytes(root), 0) / int64(leafBytes)
-	return min(max(root.extentBytes/(2*room+1), b.minSweepPerLeaf), b.maxSweepPerLeaf)
+	return min(max(root.extentBytes/(2*room+1), least), b.maxSweepPerLeaf)
 }
 
 // patching spares a backlog garbage and time. At the tip patches gain no time, so they are made only if their memory costs no sweeping.
@@ -159,8 +161,14 @@ func (b budget) patching(v *version, backlog bool) patching {
 }
 
 // sweepDebt is how much more of the extent log is due after a pass, and so many more bytes in the value log.
-func (b budget) sweepDebt(root totals, p *pass, valueBytes int64) int64 {
+//
+// A starved sweep, which lags while threads stall, goes at half its least pace if memory allows. Writes then hash more,
+// which all threads can share, whereas only one at a time can append to a log. See journal/stalled-threads.md.
+func (b budget) sweepDebt(root totals, p *pass, valueBytes int64, starved bool) int64 {
 	perLeaf := b.sweepPerLeaf(root)
+	if starved {
+		perLeaf = b.paceFrom(b.minSweepPerLeaf/2, root)
+	}
 	// Keys that are written again and again, and a budget that has shrunk, leave more than that.
 	excess := min(max(float64(2*int64(root.waiting)*perLeaf)/float64(root.extentBytes+1), 1), 2)
 	pace := max(float64(perLeaf)*excess*excess, min(float64(perLeaf)*(0.5+2.5*b.reserveUsed(root)), float64(b.maxSweepPerLeaf)))

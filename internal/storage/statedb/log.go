@@ -104,7 +104,7 @@ type log struct {
 	mirror       *log // has the same bytes at the same addresses; may be nil
 	// uncached has new files written past the page cache. A flush then skips to the end of a block.
 	uncached atomic.Bool
-	// gathers leaves a block's writes to the next flush, so that those who append do not queue behind a system call.
+	// gathers has it write seldom, for when threads stall. Those who append queue behind each write, and are then slow to wake.
 	gathers atomic.Bool
 
 	segments atomic.Pointer[[]*segment]

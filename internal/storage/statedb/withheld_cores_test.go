@@ -51,3 +51,15 @@ func TestTheSweepOfAColdStateHurriesBeforeBlocksMustWaitForIt(t *testing.T) {
 		t.Error("with all the debt that is allowed, the sweep still yields, or blocks wait for it")
 	}
 }
+
+func TestAStarvedSweepGoesAtHalfItsPaceOnlyIfMemoryAllows(t *testing.T) {
+	s := openTiny(t, vfs.NewMem(), 1<<20)
+	p, root := s.writer.newPass(s.writer.tip(), 1, nil), totals{extentBytes: 1 << 30, oldest: [treeLogs]uint64{0, 0, noAddress}}
+	p.addedLeaves.Store(1000)
+	for memory, share := range map[int]int64{1 << 30: 2, 16 << 20: 1} {
+		b := newBudget(&defaultLimits, Options{MemoryBytes: memory})
+		if usual, starved := b.sweepDebt(root, p, 0, false), b.sweepDebt(root, p, 0, true); usual != share*starved {
+			t.Errorf("with %d bytes of memory, %d are due as a rule, and %d for a starved sweep", memory, usual, starved)
+		}
+	}
+}
