@@ -46,7 +46,8 @@ func outlastStalledTask(t *testing.T, seed uint64, suffix string, memory int) {
 	o.Inline, o.Workers = false, 2
 	s, err := open(o, alwaysRaced)
 	must(t, err)
-	s.upkeep.stop() // so blocks sweep for themselves
+	s.upkeep.stop()                                                // so blocks sweep for themselves
+	s.writer.prefetched.Store(&prefetched{extentFloor: noAddress}) // and their tasks read the values
 	head, began := genesis, time.Now()
 	extend := func(blocks int) {
 		for range blocks {
