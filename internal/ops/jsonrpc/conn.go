@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -131,21 +130,7 @@ func (c *conn) awaitInput(b []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	var n uintptr
-	var errno syscall.Errno
-	err = c.raw.Read(func(fd uintptr) bool {
-		n, _, errno = unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)))
-		return !wouldBlock(errno)
-	})
-	switch {
-	case err != nil:
-		return 0, err
-	case errno != 0:
-		return 0, errno
-	case n == 0:
-		return 0, io.EOF
-	}
-	return int(n), nil
+	return c.socketConn.Read(b)
 }
 
 // expectWithin sets the time for the reads that follow. Zero is no limit.
@@ -358,10 +343,7 @@ func (c *conn) restartDeadline(unhurried bool) {
 // writeNow writes what the kernel takes without waiting.
 func (c *conn) writeNow(b []byte, flags int) (n int, err error) {
 	closed := c.raw.Write(func(fd uintptr) bool {
-		sent, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)), uintptr(flags), 0, 0)
-		if n = int(sent); errno != 0 {
-			n, err = 0, errno
-		}
+		n, err = unix.SendmsgN(int(fd), b, nil, nil, flags)
 		return true
 	})
 	if closed != nil {
