@@ -126,6 +126,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [patching-at-the-head.md](patching-at-the-head.md) | Replacing a bad sector from a peer while the node stays live, and why any block's keys will do |
 | [cheaper-packets.md](cheaper-packets.md) | What a block costs outside the state, and why the node does not use Go's timers |
 | [one-reader.md](one-reader.md) | One goroutine for the sockets and the timers, what a block and a query still cost, and a cure for queries that lost |
+| [cpu-outside-the-state.md](cpu-outside-the-state.md) | Why the CPU of a block could not be halved, and which hand-overs wait on withheld cores |
 | [withheld-cores.md](withheld-cores.md) | Where a node waits when a hypervisor takes its cores in slices, and what helped |
 | [stalled-threads.md](stalled-threads.md) | How a block gets through the state without waiting for any one thread |
 | [default-memory.md](default-memory.md) | How the budget follows the state, and how nodes share a machine without knowing of each other |
