@@ -113,6 +113,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [block-store.md](block-store.md) | Why blocks are in a log and not a database |
 | [void-signatures.md](void-signatures.md) | Final headers that a stolen key has signed again: why they are hidden and not guarded or deleted |
 | [head-record.md](head-record.md) | Why a start ends on a proof, and what the disk records in place of guessing the former head |
+| [the-save.md](the-save.md) | Where a save waits, and why commits go on beside pruning |
 | [damaged-files.md](damaged-files.md) | Lost, stale and misplaced files in the block store: what to trust, how to repair, and what it costs |
 | [coming-back.md](coming-back.md) | History by bytes, a skip that races the blocks in place of a long wait, and how fast old blocks come from slices |
 | [trial-of-coming-back.md](trial-of-coming-back.md) | What a tester found in skips, extra blocks and slow state files, and what the window of unsaved downloads costs |

@@ -44,7 +44,7 @@ each time. That also ruled out our first plan, a log with its index in Pebble.
   checksummed with a secret and with their own position. Nothing can be read without the secret, so every segment begins with it.
 - **Tip blocks pin history.** A node that is catching up saves each new block among old ones, so "delete a segment when its highest block is pruned" would
   delete nothing until the end. A segment is due when its bulk is, and strays are moved.
-- **Sealing takes about seven fsyncs**, once in 64 full blocks, which is enough to set a p99. It runs just after a block, when the next is furthest off.
+- **Sealing takes about seven fsyncs**, once in 64 full blocks, which is enough to set a p99. It runs just after a block, when the next is furthest off, and [now beside commits](the-save.md).
 
 ## Limits
 

@@ -29,7 +29,7 @@ func BenchmarkCommitsBesidePruning(b *testing.B) {
 		}
 	})
 	var took []time.Duration
-	body, tick := put(0, 0, chain.MaxPayloadBytes-100).Body, time.Tick(interval)
+	body, tick := chain.BodyOf(make([]byte, chain.MaxPayloadBytes)), time.Tick(interval)
 	for height := uint64(1); b.Loop(); height++ {
 		batch := tipBatch(height)
 		batch.Puts[0].Body = body
