@@ -13,6 +13,7 @@
 #   RESERVE_MB=0                    850 gives a backlog the reserve that 300 GB has on 16, in which the sweep rests
 #   INTERVAL=100ms MBIT=1000        the brief's chain is 2s and 100
 #   NODE=0-7 OTHERS=8-LAST          the cores of the node, and of its 12 neighbours and its callers
+#   WITHHELD=                       0.5 takes each of the node's cores away for half of the time
 #   FIO=1                           0 leaves out the disk's own limits, which take 20 s
 #   RELEASE=                        a checkout of 28fb20fa, to be run instead, on a state that it makes itself
 #   FLAGS=                          more flags of onenode run
@@ -21,7 +22,7 @@ bench=$(cd "$(dirname "$0")" && pwd)
 step=${1:?say build, run or all} dir=${2:-/var/tmp/tessel-peak}
 onenode=$bench/onenode/onenode
 : "${RATE:=5000}" "${IDLE:=200}" "${LOADED:=1000}" "${STATE_GB:=300}" "${MACHINE_GB:=16}" "${INTERVAL:=100ms}" "${MBIT:=1000}"
-: "${NODE:=0-7}" "${OTHERS:=8-$(($(nproc --all) - 1))}" "${FIO:=1}" "${FLAGS:=}" "${RELEASE:=}" "${RESERVE_MB:=0}"
+: "${NODE:=0-7}" "${OTHERS:=8-$(($(nproc --all) - 1))}" "${FIO:=1}" "${FLAGS:=}" "${RELEASE:=}" "${RESERVE_MB:=0}" "${WITHHELD:=}"
 
 # The release has no seams for scaling. So it is built to take the state's share from STATE_BYTES, to read
 # past the page cache as it would at full size, and not to see the cgroup, which stands for the machine.
@@ -70,7 +71,8 @@ status=0
 cd "$dir"
 # shellcheck disable=SC2086 # FLAGS is several words
 unshare -n bash -c 'ip link set lo up && exec "$@"' - taskset -c "$OTHERS" "$onenode" run --cold --neighbours 12 --interval "$INTERVAL" --mbit "$MBIT" \
-	--warmup 6 --idle "$IDLE" --loaded "$LOADED" --rate "$RATE" --load-prefix "chrt --fifo 1" $FLAGS "$data" \
+	--warmup 6 --idle "$IDLE" --loaded "$LOADED" --rate "$RATE" --load-prefix "chrt --fifo 1" \
+	--beside "${WITHHELD:+taskset -c $NODE $bench/withhold.py $WITHHELD \$DURATION \$PID}" $FLAGS "$data" \
 	"$bench/limited.sh" $limit taskset -c "$NODE" "${node[@]}" 2>&1 | tee -a "$output" || status=$?
 
 [ -z "$RELEASE" ] || echo "state scaled_mb=$((share / 1000000))" >>"$output"
