@@ -11,21 +11,6 @@ import (
 // This file lets a node that has been handed a block finish a segment of it that was half sent. One chunk
 // has the signature, and the rest follows from the block. So it needs no signer, and does not wait for an election.
 
-// Fetched finishes the segments of a block that has come by hash, so that parents can stop and children be served.
-func (r *Relay) Fetched(b *chain.Block) {
-	w := r.window
-	a := w.byID[w.runOf(b.Header).Attempt]
-	if a == nil || a.header == nil || a.header.Hash() != b.Header.Hash() {
-		return
-	}
-	for _, pt := range a.parts {
-		if pt.manifest != nil && !pt.complete() && !pt.recoded {
-			w.mesh.cancel(pt, everyPeer)
-			w.recode(pt, b)
-		}
-	}
-}
-
 // keep holds on to a block from this node's signer while its segments are still on their way.
 func (w *window) keep(b *chain.Block) {
 	a := w.byID[w.runOf(b.Header).Attempt]
