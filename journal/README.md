@@ -18,6 +18,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [last-modes.md](last-modes.md) | Why random worlds fail, what replaced the modes for choked and jammed links, and how a false site is forgotten |
 | [trial-of-the-relay.md](trial-of-the-relay.md) | Why some nodes of random worlds never arrived, and a review of the rules for repair |
 | [late-nodes.md](late-nodes.md) | Where the latest nodes of random worlds lose their time, what cured some, and what did not |
+| [starved-relays.md](starved-relays.md) | Whom slow nodes wait for on machines that stall, why the first seconds of a peak are late, and what a starved node should not fetch |
 | [relay-rules.md](relay-rules.md) | Every rule of the relay and the transport, switched off: which pay, which were deleted, and why most must stay |
 | [relay-worlds.md](relay-worlds.md) | Why the relay failed on random worlds: shared bottlenecks, thin publishers and thin uplinks, and how little its constants matter |
 | [critical-paths.md](critical-paths.md) | Where the slowest deliveries of large blocks lose their time: probes that overflow, downlinks that are underestimated, far roots and false spares |

@@ -13,7 +13,7 @@ A model, as a tester, starved 8 to 30 real nodes. A reorg took 14 to 115 s, and 
 
 ## Cause
 
-A node applies the new branch with the CPU that the running chain leaves it, so the time grows much faster than the shortage. The only waste that was seen is that a late node stays subscribed, and also fetches each block that is 4 s overdue.
+A node applies the new branch with the CPU that the running chain leaves it, so the time grows much faster than the shortage. The only waste that was seen, [a second copy of late blocks](B5800-a-starved-node-took-blocks-twice.md), has been ended.
 
 The alarm was not traced. The node stops a refusal's time for any slow job of its own, as P25 allows, while the checker excuses only slow commits. So it may be the checker's mistake.
 With [B5600](B5600-a-thin-link-passed-for-withholding.md)'s fix the same scenario raised none in one run, but the checker now also excuses time in which chunks come.

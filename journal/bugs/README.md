@@ -960,6 +960,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5608](B5608-junk-prolongs-a-refusal.md) | A peer that sends junk for a withheld chain prolongs a refusal | partly open |
 | [B5760](B5760-an-old-mark-outranked-its-pardon.md) | A block that a repair had pardoned was invalid again once its page of the index was rebuilt | fixed |
 | [B5761](B5761-an-old-deletion-undid-a-later-save.md) | Headers were lost after `tessel db unwind`, pruning and a kill | fixed |
+| [B5800](B5800-a-starved-node-took-blocks-twice.md) | A node that was short of CPU took each late block twice | fixed |
 | [B5830](B5830-a-site-fetches-what-it-nearly-has.md) | A crowded site fetched whole blocks of which it lacked a few chunks, and so kept its link overflowing | fixed |
 | [B5831](B5831-large-blocks-hide-a-shared-link.md) | In runs of large blocks a site did not see its link, though that lost two thirds of all packets | fixed |
 | [B5832](B5832-a-lost-first-copy-stops-every-node.md) | In an overload, a first copy that was lost or crawled stopped every node for up to 15 s | fixed |
