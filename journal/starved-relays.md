@@ -65,7 +65,7 @@ These are real processes: 16 honest nodes and 6 Sybils on two cores, with the pu
 | Copies that the publisher sent | 7.9, 9.4, 10.2, 7.1 | 7.0, 8.5, 7.5, 7.5 |
 | Until the last node had switched, s | 21.7, 28.4, 29.0, 15.9 | 20.5, 24.0, 16.8, 15.4 |
 
-**The second copies are gone, but the gain in time is not proved.** The machine was busy, and a node's CPU for a block ranged from 69 to 86 ms. In the two pairs where that was alike, the gain was 0.5 and 1.2 s. The first run before the change was also 8 s longer than the others.
+**The second copies are gone, but the gain in time is not proved.** The machine was busy, and a node's CPU for a block ranged from 69 to 86 ms. In the two pairs where that was alike, the gain was 0.5 and 1.2 s. The first old run measured 24 blocks, and the others 20.
 Three later runs of the new code took 13.9 s, 23.7 s, and longer than the run. In that one the nodes were over 15 s behind, so many left the relay as they should, and the publisher sent 14 copies.
 Without stalls, simulated ticks are never late, so the rule does not act in the project's scenarios. With them, a betrayal among 60 nodes took 26.9, 24.8 and 26.4 s, against 27.7, 26.0 and 26.4.
 
