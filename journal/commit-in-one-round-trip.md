@@ -46,7 +46,7 @@ Groups with one and two such members, and with one as the leader, ran at the pea
 
 ## What each gains
 
-The changes were switches in one build. Cells are the mean from signing to the first release in ms, one figure a run.
+The changes were switches in one build. Cells are the mean from signing to the first release in ms, one figure a run. The first row is `b73ce9e8`'s behaviour.
 
 | | Calm | The leader loses half | The near member does | Every fsync takes 20 ms |
 |---|---|---|---|---|
@@ -58,16 +58,30 @@ The changes were switches in one build. Cells are the mean from signing to the f
 | **And a standby releases** | 28, 29 | 39, 38 | 43, 40 | 61* |
 | And the blank | | 38, 34 | 36, 115* | |
 | And yielding, without the blank | | 42, 38 | | |
-| **All** | 26 | 39, 35 | 36 | |
+| **All,** and the first attempt that [failed](#what-failed) | 26 | 39, 35 | 36 | |
 
-\* The host itself withheld a sixth of all CPU during these, unevenly, so they do not compare well.
+\* The host itself withheld much CPU during these, unevenly, so they do not compare well.
 
 Yielding shows only on busy cores. With a leader on two, the release took 59 and 40 ms without it, and 29 and 29 with it.
 
 In the simulator a standby's release costs nothing under a near leader, though [earlier trials](standbys-release.md#what-it-gains) had suggested that. On `group-lag` p99 was 184, 195 and 190 ms without it, and 184, 186 and 185 with it.
 With saves of 60 ms it was 225 three times, against 218, 215 and 219.
 
-FINAL
+## Before and after
+
+`b73ce9e8` and `ac7f52c7` ran in turn, on seeds 11 to 13. The second also has other work on the node and the state. In the first pair the host itself withheld some CPU. Cells are ms, one figure a run.
+
+| | Signing to release, mean: before | After | The worst block: before | After |
+|---|---|---|---|---|
+| Calm | 60, 54, 51 | **26, 28, 27** | 92, 85, 96 | 46, 46, 46 |
+| The leader loses half of its CPU | 93, 87, 82 | **59, 35, 47** | 195, 178, 159 | 156, 94, 143 |
+| The near member does | 64, 69, 67 | **37, 40, 37** | 115, 125, 115 | 69, 71, 70 |
+| Both do | 104, 99, 101 | **49, 54, 52** | 179, 216, 174 | 91, 111, 140 |
+| The leader does, and five more copies share its uplink | 104, 89, 102 | **51, 43, 47** | 218, 186, 229 | 152, 103, 116 |
+| Every fsync takes 20 ms | 93, 93, 87 | **47, 47, 48** | 133, 131, 107 | 67, 62, 78 |
+
+The loss of a near leader cost 757 to 925 ms before, and 701 to 809 after. The worst handover was 340, and then 337.
+**One figure is no better, and in two runs worse:** a starved leader's node had the last segment after 60, 54 and 47 ms before, and after 103, 44 and 72 now. In the other starved rows it did not move.
 
 ## What failed
 
@@ -87,11 +101,11 @@ FINAL
 
 ## What stands in the way
 
-1. **A starved leader's own work.** From `Propose` to the signing it takes about 45 ms, and not 5. Its node then has the last segment 50 to 60 ms after the signing, and not 17, which is later than the header.
+1. **A starved leader's own work.** From `Propose` to the signing it takes 13 to 64 ms, and not 5. Its node then has the last segment 40 to 100 ms after the signing, and not 17, which is often later than the header.
    The ranking sees only commits, so such a leader keeps the lead. It would need a measure of starvation that a standby has too.
 2. **Losses at the leader's machine.** On 100 machines a calm far member waited 56 to 73 ms for repairs under a starved leader, and then fell back to TCP. The rig shows the like with `--copies 7 --withheld 0.4`.
    There a commit took 49 to 149 ms by the quarter before, and 51 to 102 now. A lost diff still costs a round trip, and a lost message of Raft's holds up those behind it on its connection.
-3. **CPU.** A standby takes about a tenth less, and a leader the same. Most of either is its two states and its node. A member could answer from its node's state only if it gave up building while that node is down.
+3. **CPU.** It did not change beyond the noise: a leader's process took 20 to 24 s in a calm run, and a standby's 14 to 19. In a profile most of that was its two states and its node, and receiving the parcels about 6%.
 4. **Five members** gain all but the standby's release.
 
 The 379 ms that ordinary blocks once waited for the signer was not explained. That run's members left no steps in its report.
