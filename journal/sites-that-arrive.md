@@ -40,6 +40,21 @@ The time at which the last node first went live, in seconds. The rows add up.
 
 The second and third rows used a looser form of the rule on losses. One far peer at a time was measured by itself only beside the first rule below, where the half site came within three blocks of the tip after 57 and 62 s, against 62 and 67.
 
+## The result
+
+This is `804e6231`, in which the rule of one far peer holds only at a late node whose open request loses packets. Before that was narrowed, it and B5208's rule acted at the cold start of the streamed `group-failover`, which shares no link.
+Its worst pair on seed 6 then took 4.6 and 5.3 s in two builds, against 2.4 s without them. Whether that was harm or only another draw was not found out.
+
+| | Before | After |
+|---|---|---|
+| `crowded-site`, in time | one draw of eight | takes 0 to 3, which were all that ran. Every node was live for the whole last minute, and at most 1.7 s behind |
+| `net/world-7712002`, one draw | 66 nodes not live at the end, at `695a081f` | every node had gone live by 81 s. In the last minute 90 still refused at times or were late, by up to 47 s |
+| Fresh worlds 8800001 to 8800010 | no node failed | no node failed, and the mean lags were the same |
+| `tip-48`, seed 41001: p99; copies | 325 ms; 1.205 | the same |
+| `fast-day`, seed 41001: p99; copies | 497 ms; 1.214 | 453 ms, which is only another draw; 1.214 |
+
+None of those fresh worlds strains a link, so they show only that the rules do no harm there.
+
 ## What failed
 
 These were switches in a scratch build.

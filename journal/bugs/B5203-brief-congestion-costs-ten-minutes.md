@@ -15,6 +15,7 @@ Meanwhile the far node waited 4 s for each block, though its two peers offered i
 
 The verdict stands for 15 s, and six times as long only if it recurs within a minute. That had been tried before, and undone since a crowded site then never went live. With [B5830](B5830-a-site-fetches-what-it-nearly-has.md) fixed, it does.
 A node whose few peers offer too few stripes also [fetches at once](B5210-only-peer-is-the-publisher.md).
+The script of `net/02` then passed on real processes, in its one run.
 
 ## Test
 

@@ -15,6 +15,7 @@ The uplink's estimate, which paces all that the node sends, fell from over 100 M
 ## Fix
 
 While over two thirds of the far peers, and three at least, lose over 35% of their pieces and at least two near ones are spared, nothing that far peers report enters the estimate (`datagram/choked.go`). That ends when the near peers suffer too.
+The script of `net/01` then passed on real processes, in its one run.
 
 A mark on each lossy peer was tried first. It came and went with one lost piece at a near peer, and the estimate still collapsed on two seeds of two. Leaving out only the losses was not enough either, since slow answers lower the estimate too.
 

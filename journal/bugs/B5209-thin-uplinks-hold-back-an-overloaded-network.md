@@ -19,6 +19,8 @@ A peer that claims under half of the publisher's uplink comes last, and gets no 
 Simulated, on seeds 1 to 6, the wide nodes were at most 10 to 32 blocks behind, and ended within 9. Without the rule, on seeds 1 to 4, they were up to 66 to 99 behind, and ended 57 to 91 behind.
 Three of the six had a wait of 2 s. On two seeds they still stood for up to 20 s, once or twice. That was not traced; a thin peer may not yet have measured its uplink.
 
+The script on real processes was not run again.
+
 ## Tests
 
 `serve.TestAPeerWithAThinUplinkGetsAFirstCopyOnlyIfNoWiderOneTakesIt` and `steady.TestPeersWithThinUplinksDoNotHoldBackAnOverloadedPublishersOthers` failed without the fix.

@@ -15,6 +15,8 @@ The publisher could spare it about 18 stripes of the 32 that a segment needs. So
 A node with up to three peers leaves the relay once it has had to fetch a block, for as long as they offer it under 32 stripes in all (`Relay.Short`). It then fetches each block at once.
 Simulated, on five seeds, it was at most one block behind after the first 40 s. This also ended [B4036](B4036-newcomers-starve-behind-a-cap.md).
 
+It was not run again on real processes.
+
 ## Test
 
 `steady.TestANodeWhoseOnlyPeerIsAPublisherWithRoomStaysAtTheTip` failed on each of its three seeds without the fix.

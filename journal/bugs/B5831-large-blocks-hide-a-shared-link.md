@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Report `net/world-7712002`, found by a model, as a tester, in the simulator. Of 326 nodes 66 ended not live. `scenarios/stalls/site-among-thin-uplinks.yaml` is that world in small, with `--seed 7712002`.
+Report `net/world-7712002`, found by a model, as a tester, in the simulator. Of 326 nodes 66 ended not live. With the fix all had gone live by 81 s, in one draw. `scenarios/stalls/site-among-thin-uplinks.yaml` is that world in small, with `--seed 7712002`.
 
 ## Cause
 
