@@ -29,6 +29,19 @@ func behindAFullLink(t *testing.T, imported int) (n *node, far, near []*puppet) 
 	return n, far, near
 }
 
+// behindALinkThatOverflows has far peers that lose much too, and some near ones with wider uplinks than the node.
+func behindALinkThatOverflows(t *testing.T, wider int) (n *node, far, near []*puppet) {
+	n, far, near = behindAFullLink(t, 64)
+	for _, p := range far {
+		p.peer.Loss = 0.5
+	}
+	for _, p := range near[:wider] {
+		p.offer.UploadKbps *= 2
+	}
+	n.settle(slices.Concat(far, near)...)
+	return n, far, near
+}
+
 func TestBehindAFullLinkANodeImportsOnlyWhatNoNeighbourDoes(t *testing.T) {
 	for imported, want := range map[int]int{64: 0, 25: 10} {
 		if _, far, _ := behindAFullLink(t, imported); stripesOf(far...) != want {
@@ -53,14 +66,7 @@ func TestOnlyPeersBeyondAFullLinkPayAToll(t *testing.T) {
 func TestBehindALinkThatOverflowsTheWidestUplinkWaitsLeast(t *testing.T) {
 	var tolls []time.Duration
 	for wider := range 3 {
-		n, far, near := behindAFullLink(t, 64)
-		for _, p := range far {
-			p.peer.Loss = 0.5
-		}
-		for _, p := range near[:wider] {
-			p.offer.UploadKbps *= 2
-		}
-		n.settle(slices.Concat(far, near)...)
+		n, far, near := behindALinkThatOverflows(t, wider)
 		near[0].announce(n.w.sign(40_000)) // which does not come
 		n.w.run(3 * time.Second)
 		tolls = append(tolls, n.Toll(far[0].peer, false))
@@ -137,14 +143,7 @@ func TestThinUplinksBeyondASharedLinkDoNotExplainItsLosses(t *testing.T) {
 func TestBehindALinkThatOverflowsOnlyTheWidestUplinkPullsAcrossIt(t *testing.T) {
 	var pulls []int
 	for wider := range 2 {
-		n, far, near := behindAFullLink(t, 64)
-		for _, p := range far {
-			p.peer.Loss = 0.5
-		}
-		for _, p := range near[:wider] {
-			p.offer.UploadKbps *= 2
-		}
-		n.settle(slices.Concat(far, near)...)
+		n, far, near := behindALinkThatOverflows(t, wider)
 		for _, p := range slices.Concat(far, near) {
 			p.ignoresPulls = true
 		}
