@@ -12,7 +12,7 @@ A cold node with half of its CPU withheld fell seconds behind, while it used a q
 
 A real node had 8 cores, five neighbours and a full block every 100 ms, on [the rig of the earlier page](withheld-cores.md#the-rig). Every root was checked.
 *Empty* begins at 10 MB, and *warm* at 330 MB; both were in a file system in memory. *Cold* is 1.8 GB on the disk with a share of 96 MB, read past the page cache.
-Times are ms from a block's last byte to its answers, as median/p99. **All but the last section are trials of 15 to 25 s.** Each change was a switch in one build, which also timed the state's steps.
+Times are ms from a block's last byte to its answers, as median/p99. **All but [the longer runs](#longer-runs) are trials of 15 to 25 s.** Each change was a switch in one build, which also timed the state's steps.
 
 With 69% withheld, a core runs for 8 ms and is then away for 17. So each wake-up of a thread costs 7 ms on average, and a join of eight threads about 20. Each millisecond on a single thread costs 3.
 
@@ -85,6 +85,19 @@ I had guessed that the chain of wake-ups was the largest wait, and that more thr
 
 Racing takes about 6% more CPU while it is on, and 14% in one run beside eight busy loops, where it gained little: 8/28 against 11/27. It needs scratch memory for up to a dozen more workers, of 1 or 2 MB each, and two buffers of 2 MB.
 A backlog is applied block by block while it is on. A warm backlog that fills all cores may turn it on. It ran at 340,000 to 556,000 writes a second against 291,000 to 346,000. On three cores it was 170,000 and 220,000 against 196,000 and 214,000.
+
+## Longer runs
+
+These are of `bench/peak.sh` at `856f92e6`, whose state has 6 GB and whose node has 12 neighbours. On the first machine the host itself withheld much more, and a warm node ran beside the new cold one. **No build held the pace there.**
+
+| | Blocks | All cores waited for the host, s | Tip lag: median/p99, s |
+|---|---|---|---|
+| Cold, 69% withheld; warm beside it | 3,600 | 1,626 | 23.7/29.9; 0.45/13.2 |
+| Cold, 50%; the release warm with 69% beside it | 2,400 | 856 | 18.2/23.7; 3.0/8.6 |
+| The release, cold: 50%; 69% | 300 each | 37 | 7.1/9.7; 6.7/10.1 |
+| The release, cold, with queries and nothing withheld | 900 | 303 | 0.17/3.7 |
+
+The tree of 300 GB was not run, since that machine had only 80 GB free.
 
 ## What stands in the way
 
