@@ -971,5 +971,7 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5864](B5864-two-replies-passed-for-verdicts.md) | A timeout passed for a rejection, and `false` for an acceptance | fixed |
 | [B5865](B5865-a-forced-record-lost-transactions.md) | A forced record lost the transactions of blocks that no signer's geth had just then | fixed |
 | [B5890](B5890-judge-awaited-an-event-after-an-unwind.md) | A judge waited for an event that was not due, after `db unwind` | fixed |
+| [B5891](B5891-races-rewrote-the-sweeps-pages.md) | A starved node raced the pages that its sweep had left out, and wrote them several times | fixed |
+| [B5892](B5892-slow-member-caught-up-too-soon.md) | A test's slow member could catch up before the status was due to name it | fixed |
 
 <!-- end of generated text -->

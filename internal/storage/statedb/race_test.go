@@ -11,7 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/tessel-network/tessel/internal/dev/refchain"
 	"github.com/tessel-network/tessel/internal/util/testmark"
+	"github.com/tessel-network/tessel/proof"
 )
 
 // alwaysRaced are tiny limits, under which no thread need stall first.
@@ -75,6 +77,43 @@ func outlastStalledTask(t *testing.T, seed uint64, suffix string, memory int) {
 	must(t, errors.Join(reopened.Damage(), reopened.Scrub(t.Context()), compare(t, reopened, head), compare(t, reopened, head.parent), s.Close()))
 	if kept, pins := len(s.writer.heap.kept), len(s.versions.pins); kept+pins > 0 {
 		t.Errorf("%d races still keep memory, and %d their files", kept, pins)
+	}
+}
+
+// A task that rewrites pages always seems late, so a race would write them several times while blocks wait.
+func TestPagesThatAStepOfTheSweepLeftOutAreNotRewrittenInARace(t *testing.T) {
+	var racedReads atomic.Int32
+	o := tinyOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && isRunner() {
+			racedReads.Add(1)
+		}
+		return nil
+	})), 16<<20)
+	l, workload, rewritten := smallPages, refchain.New(1, refchain.Reference), 0
+	o.Inline, o.Workers, l.racedShare = false, 2, 0
+	s, err := open(o, l)
+	must(t, err)
+	s.upkeep.stop()
+	for range 40 {
+		produceSome(t, s, &workload, 1, 400)
+		step, err := s.writer.tidy(nil)
+		if must(t, err); step == nil {
+			continue
+		}
+		s.writer.runSweep(step)
+		s.writer.awaitRaces()
+		reads, leftOut := racedReads.Load(), leftForTheLock(step, s.writer.tip().root, proof.Prefix{})
+		step, err = s.writer.tidy(step)
+		must(t, err)
+		s.writer.endSweep(step)
+		if leftOut > 0 {
+			if rewritten++; racedReads.Load() > reads {
+				t.Errorf("%d bytes of pages were rewritten in a race", leftOut)
+			}
+		}
+	}
+	if must(t, s.Close()); rewritten == 0 || racedReads.Load() == 0 {
+		t.Errorf("%d steps left pages out, and races made %d reads", rewritten, racedReads.Load())
 	}
 }
 
