@@ -100,6 +100,10 @@ Those that could have lost data or answered wrongly [have been tried](fates.md#s
 - At a load of 300 on 32 cores, `p2p.TestFloodingPeersShareOneRateOfControlMessages` failed once under the race detector, and the jobs `tip` and `stale-tail` once each. All three were starved: the flood never reached the rate, a call met its limit of time, and a replay of 3 CPU seconds took 16 s. None allows for that.
 - A group's member once had not exited 60 s after SIGTERM, in a run under strace. About 1,350 further stops all ended. `Close` waits without a limit for the disk. A write that fails during it was suspected, but 300 such stops all ended (`TestCloseReturnsThoughAWriteFailsMeanwhile`). A `tessel-engine` once exited with no message, around a pause. The rig may have caused either.
 - In one catch-up amid a stall of 1.8 million blocks, a node of 32 MiB slowed from 4,200 blocks a second to 400.
+- On 1,000 real nodes that were short of CPU, the checker once saw a node refuse queries 12 s after its last saved block ([that run](proof-on-many-machines.md#1000-nodes)). Three later runs raised no alarm.
+- P25 excuses a node's disk and processor, and the node and the simulator's judge also excuse a busy downlink ([B5600](bugs/B5600-a-thin-link-passed-for-withholding.md)). The promise does not say so.
+- `node.TestASlowHonestPeerCanSupplyAStateOfLargeValues` failed once at idle priority on an overloaded machine. That was not traced.
+- Starved nodes lower the estimates of their uplinks, and infer a shared link that does not exist ([starved-relays.md](starved-relays.md)). That has no test.
 - Raft 1.7.3 logs a member's address without its lock when a send fails, which races with a move of that member. The race detector reported it twice, in the test that moves a member which is cut off. Waiting for the silence first did not help, so that test now runs without the detector. The race remains in the library.
 - Raft never answers a call that is under way when a member closes, so one goroutine then stays. The check for leaks in package `sequencer` met that once, and now leaves out that one wait.
 - Go's race detector can crash under `synctest` ([B1623](bugs/B1623-race-detector-crashes.md)). Only the tests that use `testmark.OnFakeClock` guard against that.

@@ -10,7 +10,7 @@ One machine runs [the whole job](../scenarios/whole-job.yaml) on a few nodes, wi
    Earlier runs were decided by about seven machines whose hypervisor took three fifths of their CPU. So this time there are spare machines, and the calmest are chosen by a test before any run.
 3. Do the brief's three failures on 1,000 real nodes meet their limits, now that a reorg travels at the link's speed? The machines of the second question can answer that too.
 
-[The results](../results/network.md) have the figures against their limits. All machines were virtual, with eight cores, and their traffic went through tunnels that use those cores.
+[The last section](#the-figures-against-their-limits) has the figures against their limits. All machines were virtual, with eight cores, and their traffic went through tunnels that use those cores.
 
 ## The shipped program
 
@@ -80,3 +80,30 @@ The checker raised one alarm there: a node still refused queries 12 s after its 
 - No large run had CPU to spare, and none could be had. Whether 100 such machines meet 300 ms is likely from the calmer ones, and not shown.
 - A node needs about 100 ms of CPU for each 100 ms of the peak, spread over threads that hand work to each other. It loses the pace once about half of that is withheld.
 - The brief's failures on 1,000 nodes need about twice the machines.
+
+## The figures against their limits
+
+These are `hosts-peak`, on seeds 7811 to 7813, and then the failures on 1,000 nodes. The reports are in `results/reports` at `695a081f`.
+
+| ms | Goal | `f01c8a47` | The release, `28fb20fa` |
+|---|---|---|---|
+| Ordinary blocks, p99 | 160 | **179**, 155, **570** | **221**, **214**, **344** |
+| The peak, p99 | 300 | **866**, **324**, **543** | **23,821**, **1,615**, **1,002** |
+| After the failover, p99 | 400 | 310, 313, 361 | **never**, **778**, **2,462** |
+| The worst pair of the blocks around the failover | 2,500 | 1,444, 986, 928 | **never**, 1,307, 1,295 |
+| The worst pair of the whole run | | 2,798, 2,567, 2,960 | never, 2,379, never |
+| The whole run, p50 | | 163, 137, 140 | 280, 455, 424 |
+| Missing pairs | none | none | **308**, none, **165** |
+| From the call of `Seal` to the signing at the peak: p50; p99 | | 5 to 7; 9 to 17 | 8 to 75; 31 to 343 |
+
+No run broke a promise, and copies were 1.20 to 1.23.
+
+![Tip lag in those six runs](proof-on-many-machines.svg)
+
+| | Limit | `f01c8a47` | `28fb20fa` |
+|---|---|---|---|
+| `hosts-betrayal`, seed 7822: 30% Sybils turn during a reorg of 20 blocks. The last node is on the new chain after | 10 s | **57 s** | |
+| The same with five nodes to a machine, and 40 blocks, seed 7824 | 10 s | **21 s** | **21 s** |
+| `hosts-herd`, seed 7823: 200 nodes rejoin through such a reorg. Half of them, and the last, are at the tip after | 17 to 53 s, by its link | 27 s, **112 s** | 30 s, **59 s** |
+| The last of the others is on the new chain after | 10 s | **41 s** | **28 s** |
+| Their p99 outside the reorg | 1 s | **7.0 s** | **7.6 s** |
