@@ -1,6 +1,6 @@
 # B5892. A test's slow member could catch up before the status was due to name it
 
-**Fixed.** Its syncs take 2 s, and not 0.5.
+**Fixed.** Its syncs take 2 s, and not 0.5, and the chain goes on until it is named.
 
 Kind: lesser. Promise: none; a fault of the test.
 
@@ -15,8 +15,9 @@ So it can have all 100 blocks before the status is due to name it. That did not 
 
 ## Fix
 
-Each sync takes two thirds of the time that counts as hung. The member still makes progress, and the assertions are unchanged.
+Each sync takes two thirds of the time that counts as hung. The member still makes progress, and one status must now say both things.
+A second reader, a model, found that as strict, and asked that blocks keep coming, since one transfer of 6 s could still end in time. It could not rule out a fault of the product in the failed run.
 
 ## Test
 
-The new form passed 20 runs at once on five cores, under the race detector.
+The new form passed 20 runs under the race detector, on a busy machine. It fails if `lag.check` reports nothing.

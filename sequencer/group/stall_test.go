@@ -1,9 +1,11 @@
 package group
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,14 +33,19 @@ func (c *cluster) awaitHealthy(m *machine) {
 	})
 }
 
+// No sync counts as hung. But the chain goes on, so an entry waits for one transfer of the journal and then takes another, which outlasts lagLimit.
 func TestTheStatusNamesAFollowerThatFallsEverFurtherBehind(t *testing.T) {
 	testmark.Slow(t)
-	c, slow := slowingCluster(t, 500*time.Millisecond)
+	c, slow := slowingCluster(t, stallLimit*2/3)
 	leader, others := c.roles()
 	slow.Store(others[0])
 	c.commit(100)
-	c.says(leader, "it lacks blocks that were confirmed")
-	c.says(leader, others[0].Address+" cannot build")
+	c.eventually("the status says that it lacks blocks, and cannot build", func() bool {
+		c.commit(1)
+		status, _ := leader.group().Status(c.Context())
+		said := fmt.Sprint(status)
+		return strings.Contains(said, "it lacks blocks that were confirmed") && strings.Contains(said, others[0].Address+" cannot build")
+	})
 	slow.Store(nil)
 	c.awaitHealthy(leader)
 }
