@@ -1,7 +1,7 @@
 # A block that waits for no one thread
 
 **Decision.** While the state's threads lose their cores, a block's tasks are raced: an idle runner repeats a late task, and reads are left to the disk for whichever runner is free.
-The depth of reads goes by the quickest batches, and a sweep that lags runs beside blocks. No format has changed. **The CPU of a block has not fallen.**
+The depth of reads goes by the quickest batches, and a sweep that lags runs beside blocks. No format has changed. **The CPU of a block has not fallen, and in [longer runs](#longer-runs) a cold node of 6 GB still lost the pace with half of its CPU withheld.**
 
 ## The problem
 
@@ -88,16 +88,29 @@ A backlog is applied block by block while it is on. A warm backlog that fills al
 
 ## Longer runs
 
-These are of `bench/peak.sh` at `856f92e6`, whose state has 6 GB and whose node has 12 neighbours. On the first machine the host itself withheld much more, and a warm node ran beside the new cold one. **No build held the pace there.**
+**They do not confirm the cold trials.** They are of `bench/peak.sh` at `856f92e6`, whose state has 6 GB and whose node has 12 neighbours. That commit still had [B5891](bugs/B5891-races-rewrote-the-sweeps-pages.md), which racing had brought, and they have not been repeated without it.
+The machines' own hosts withheld CPU too, by very different amounts, so few rows compare.
 
-| | Blocks | All cores waited for the host, s | Tip lag: median/p99, s |
+| | Blocks answered | All cores waited for the host, s | Tip lag: median/p99, s |
 |---|---|---|---|
-| Cold, 69% withheld; warm beside it | 3,600 | 1,626 | 23.7/29.9; 0.45/13.2 |
-| Cold, 50%; the release warm with 69% beside it | 2,400 | 856 | 18.2/23.7; 3.0/8.6 |
-| The release, cold: 50%; 69% | 300 each | 37 | 7.1/9.7; 6.7/10.1 |
-| The release, cold, with queries and nothing withheld | 900 | 303 | 0.17/3.7 |
+| Cold, nothing withheld, no queries | 198 of 200 | with the next | 0.15/0.18 |
+| Then with 5,000 queries a second | 5,996 of 6,000 | 1,549 | 0.15/7.7 |
+| The release, likewise, on the other machine | 198 of 200; 883 of 900 | 303 | 0.13/0.17; 0.17/3.7 |
+| Cold, 50% withheld | 1,308 of 1,500 | 301 | 6.7/13.1 |
+| The same, with a warm node beside it | 2,224 of 2,400 | 856 | 18.2/23.7 |
+| The release, twice | 169 and 213 of 300 | 33; at most 37 | 6.5/11.2; 7.1/9.7 |
+| Cold, 69% withheld | 650 of 900 | 34 | 10.8/21.4 |
+| The same, with a warm node beside it | 406 of 3,600 | 1,626 | 23.7/29.9 |
+| The release | 161 of 300 | at most 37 | 6.7/10.1 |
+| Warm, 69% withheld | 599 of 600 | 3 | 0.18/0.30, of which 48/138 ms after the last byte |
+| The same, beside a cold node | 3,031 of 3,600 | 1,626 | 0.45/13.2 |
+| The release, beside a cold node | 2,397 of 2,400 | 856 | 3.0/8.6 |
 
-The tree of 300 GB was not run, since that machine had only 80 GB free.
+The cold run with 69% withheld lost the pace on a fairly calm host, so the host does not explain it all. This state is three times the trials', has a cgroup, and reads 33 MB a block. I did not trace which of those matters.
+With 50% withheld the new code applied about nine blocks a second, and the release six or seven.
+
+In the ten minutes the process that sends the queries ended with an error, whose text was not kept. So that run has no figures for queries, and **a failed check of an answer is not ruled out**. A broken connection, or a refused request for a proof, ends it too.
+The node's memory was at most 911 MB, of 1,252. The tree of 300 GB was not run, since the machine had only 80 GB free, and `fio` was not installed.
 
 ## What stands in the way
 

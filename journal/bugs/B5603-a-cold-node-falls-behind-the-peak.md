@@ -15,7 +15,7 @@ Two rules of `statedb`. `taskTimes.readers` takes a thread's wait for its core f
 ## Fix
 
 The quickest sixth of the batches sets the depth, which does not fall while passes take two thirds of the time. A cold sweep hurries like a cached one, with four workers, and blocks wait for it only four steps later.
-[The design page](../stalled-threads.md) has the figures. The return after a minute is bound by the disk's reads, and [still misses its target](../../results/catch-up.md).
+The script that showed it now passes, with a lag of 347 ms at p99. **But on a larger state, and hosts that withheld more, [the pace was still lost](../stalled-threads.md#longer-runs),** for a cause that has not been traced. The return after a minute is bound by the disk's reads, and [still misses its target](../../results/catch-up.md).
 
 ## Tests
 
