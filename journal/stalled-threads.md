@@ -110,6 +110,8 @@ The cold run with 69% withheld lost the pace on a fairly calm host, so the host 
 With 50% withheld the new code applied about nine blocks a second, and the release six or seven.
 
 In the ten minutes the process that sends the queries ended with an error, whose text was not kept. So that run has no figures for queries, and **a failed check of an answer is not ruled out**. A broken connection, or a refused request for a proof, ends it too.
+Two later trials, without B5891, had a cold state of about 0.5 GB beside busy loops, and raced passes. A fifth of the answers were checked, of about 11,000 and 140,000, and all were right.
+In the first the node fell behind and refused a proof, which would have ended the caller. So that is the likely cause, and the caller now counts such a refusal.
 The node's memory was at most 911 MB, of 1,252. The tree of 300 GB was not run, since the machine had only 80 GB free, and `fio` was not installed.
 
 ## What stands in the way
