@@ -973,5 +973,6 @@ One page for each: how it showed, its cause, the fix, its tests and its cost. [o
 | [B5890](B5890-judge-awaited-an-event-after-an-unwind.md) | A judge waited for an event that was not due, after `db unwind` | fixed |
 | [B5891](B5891-races-rewrote-the-sweeps-pages.md) | A starved node raced the pages that its sweep had left out, and wrote them several times | fixed |
 | [B5892](B5892-slow-member-caught-up-too-soon.md) | A test's slow member could catch up before the status was due to name it | fixed |
+| [B5893](B5893-judge-held-a-later-sighting-against-a-status.md) | A storm's judge held a later sighting against an earlier status | fixed |
 
 <!-- end of generated text -->

@@ -286,7 +286,8 @@ class Judge:
         s, goal, life = e["status"], self.block(e["goal"]), self.lives[e["node"]][-1]
         head = s and self.block(s["head"])
         needs_proof = not life.flags["allow_stale_start"] or life.disk.may_lack_record()
-        waits = s and self.calm and needs_proof and not life.live_since and awaits_proof(s)  # which nothing gives while the signer rests
+        was_live = life.live_since and life.live_since <= e.get("asked", e["t"])  # another caller may have seen it go live since
+        waits = s and self.calm and needs_proof and not was_live and awaits_proof(s)  # which nothing gives while the signer rests
         there = s and reaches(head, goal, self.final) and (s["state"] == "live" or waits)
         self.counts["waits for a proof"] += bool(waits)
         story = "goal", goal.height, s, life.flags, life.disk.damage[-4:]

@@ -127,9 +127,10 @@ class Node:
     def reach(self, still=False):
         """Waits until the node is at the present tip or a better one. While the chain is still, that is the tip with its finality and no gaps."""
         began, chain, s = time.time(), self.storm.chain, None
-        goal = chain.tip
+        goal, asked = chain.tip, began
         self.start()
         while not self.stuck and self.opened():
+            asked = time.time()
             if (s := self.status()) and (head := chain.blocks.get(s["head"]["hash"])):
                 settled = head is goal and s["finalized"]["hash"] == hexed(chain.final.hash) and not s.get("gaps")
                 if (settled if still else judge.reaches(head, goal, chain.final)) and (s["state"] == "live" or self.storm.calm.is_set() and judge.awaits_proof(s)):
@@ -137,7 +138,7 @@ class Node:
             self.stuck = time.time() > began + self.storm.TIP_LIMIT  # it is then left as it is, for whoever looks into that
             time.sleep(0.1)
         if s or not self.stuck:
-            self.record("reach", t0=began, goal=hexed(goal.hash), still=still, status=s)
+            self.record("reach", t0=began, asked=asked, goal=hexed(goal.hash), still=still, status=s)
 
     def insist(self, method, **params):
         """Calls until there is a result."""
